@@ -212,10 +212,10 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
     long startNanos = System.nanoTime();
     boolean hasBacklog = turnRunner.hasTurns() || !flushTasks.isEmpty();
     boolean isReading = readsSockets && readPacer.isReadDue(hasBacklog, startNanos);
-    eventLoop.runEvents(isReading);
+    int socketCount = eventLoop.runEvents(isReading);
     long inputEndNanos = System.nanoTime();
     if (isReading) {
-      readPacer.recordRead(startNanos, inputEndNanos);
+      readPacer.recordRead(startNanos, inputEndNanos, socketCount);
     }
     // Deferred tasks submit the turns for the input that has just arrived.
     runTasks(deferredTasks, MAX_DEFERRED_TASKS_PER_ITERATION);

@@ -15,8 +15,11 @@ import java.util.concurrent.TimeUnit;
 final class ReadPacer {
   private static final int WORK_PER_READ_FACTOR = 4;
 
-  /** A read may have been long because the thread had no CPU. */
+  /** A read of few sockets may have been long because the thread had no CPU. */
   private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** On a starved node every read is long, and its answers need as many times longer. */
+  private static final long MAX_PAUSE_PER_SOCKET_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
   private long readEndNanos;
   private long pauseNanos;
@@ -25,8 +28,9 @@ final class ReadPacer {
     return !hasBacklog || pauseNanos == 0 || nowNanos - readEndNanos >= pauseNanos;
   }
 
-  void recordRead(long startNanos, long endNanos) {
+  void recordRead(long startNanos, long endNanos, int socketCount) {
     readEndNanos = endNanos;
-    pauseNanos = Math.min(WORK_PER_READ_FACTOR * (endNanos - startNanos), MAX_PAUSE_NANOS);
+    long maxNanos = Math.max(MAX_PAUSE_NANOS, socketCount * MAX_PAUSE_PER_SOCKET_NANOS);
+ pauseNanos = Math.min(WORK_PER_READ_FACTOR * (endNanos - startNanos), maxNanos);
   }
 }

@@ -83,16 +83,15 @@ final class TransferableEventLoop extends AbstractScheduledEventExecutor impleme
     return Math.min(maxNanos, delayNanos(System.nanoTime(), maxNanos));
   }
 
-  /** Runs socket events, queued tasks and due timers, in that order. */
-  void runEvents(boolean readsSockets) {
-    if (readsSockets) {
-      ioHandler.run(NON_BLOCKING);
-    }
+  /** Runs socket events, queued tasks and due timers, in that order. Returns the event count. */
+  int runEvents(boolean readsSockets) {
+    int eventCount = readsSockets ? ioHandler.run(NON_BLOCKING) : 0;
     runQueuedTasks();
     long nowNanos = ticker().nanoTime();
     for (Runnable timer; (timer = pollScheduledTask(nowNanos)) != null; ) {
       timer.run();
     }
+    return eventCount;
   }
 
   private void runQueuedTasks() {

@@ -15,7 +15,7 @@ final class ReadPacerTest {
     long readNanos = 0;
     while (nowNanos < 10_000 * MILLISECOND) {
       if (pacer.isReadDue(true, nowNanos)) {
-        pacer.recordRead(nowNanos, nowNanos + 10 * MILLISECOND);
+        pacer.recordRead(nowNanos, nowNanos + 10 * MILLISECOND, 100);
         nowNanos += 10 * MILLISECOND;
         readNanos += 10 * MILLISECOND;
       }
@@ -27,14 +27,21 @@ final class ReadPacerTest {
 
   @Test
   void readsAtOnceWithoutABacklog() {
-    pacer.recordRead(0, 10 * MILLISECOND);
+    pacer.recordRead(0, 10 * MILLISECOND, 100);
 
     assertThat(pacer.isReadDue(false, 10 * MILLISECOND)).isTrue();
   }
 
   @Test
+  void leavesMostOfTheTimeToTheAnswersOfASlowReadOfManySockets() {
+    pacer.recordRead(0, 200 * MILLISECOND, 4000);
+
+    assertThat(pacer.isReadDue(true, 900 * MILLISECOND)).isFalse();
+  }
+
+  @Test
   void boundsThePauseAfterAStall() {
-    pacer.recordRead(0, 5000 * MILLISECOND);
+    pacer.recordRead(0, 5000 * MILLISECOND, 100);
 
     assertThat(pacer.isReadDue(true, 5100 * MILLISECOND)).isTrue();
   }
