@@ -1,5 +1,6 @@
 package dev.tenure.core.session;
 
+import dev.tenure.core.session.admission.AdmissionController;
 import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.cluster.placement.SocketCensus;
 import dev.tenure.core.memory.MemoryAccount;
@@ -14,7 +15,7 @@ import dev.tenure.core.session.output.OutputStage;
  */
 public record SessionContext(
     NodeContext node,
-    OutputStage stage,
+    OutputStage stage, AdmissionController admission,
     SocketCensus census,
     SessionLimits limits,
     String ownerUrl) {

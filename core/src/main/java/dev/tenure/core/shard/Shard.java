@@ -1,5 +1,6 @@
 package dev.tenure.core.shard;
 
+import dev.tenure.core.session.admission.AdmissionController;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.BucketClient.Urgency;
@@ -70,19 +71,19 @@ public final class Shard {
             ports.imageDisk(),
             new MemoryAccount(node.memory(), scheduler));
     var stage = new OutputStage(scheduler);
-    var census = new SocketCensus(scheduler, node.localPeer().processId());
+    var admission = new AdmissionController(context, stage, node.routingConfig().queueDelayTarget());
+ var census = new SocketCensus(scheduler, node.localPeer().processId());
     var sessions =
         new SessionContext(
             context,
-            stage,
-            census,
+            stage, admission, census,
             node.actorConfig().createSessionLimits(),
             node.routingConfig().publicUrl());
     actorHost = new ActorHost(context, node.actorConfig(), node.application(), sessions);
     socketMover = new SocketMover(context, census);
     placement = new Placement(context, node.balancer(), census, socketMover);
     objectHost = new ObjectHost<>(context, node.activationConfig(), actorHost, placement);
-    router = new Router(context, node.routingConfig(), objectHost, stage, socketMover);
+    router = new Router(context, node.routingConfig(), objectHost, stage, admission, socketMover);
   }
 
   public void start() {

@@ -78,14 +78,16 @@ final class ObjectFleet {
       long seed,
       ClusterConfig cluster,
       ActivationConfig activation,
-      ActorConfig config,
-      ObjectDefinition definition) {
+      ActorConfig config, ObjectDefinition definition) {
+    this(seed, new CoreConfig(cluster, activation, config, RoutingConfig.createDefault()), definition);
+  }
+
+  ObjectFleet(long seed, CoreConfig config, ObjectDefinition definition) {
     world = new World(seed, Boolean.getBoolean("tenure.simulation.trace") ? System.out : null);
     fleet =
         new Fleet(
             world,
-            BucketInvariant.createCheckedStore(world),
-            new CoreConfig(cluster, activation, config, RoutingConfig.createDefault()),
+            BucketInvariant.createCheckedStore(world), config,
             _ -> Application.of(definition));
     for (int index = 0; index < 3; index++) {
       fleet.addNode("zone-" + index);

@@ -4,6 +4,9 @@ import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static dev.tenure.simulation.actor.ObjectFleet.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.simulation.fleet.SimulationConfigs;
+import dev.tenure.core.session.routing.RoutingConfig;
+import dev.tenure.core.CoreConfig;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.simulation.actor.ObjectFleet.Answer;
@@ -18,10 +21,10 @@ final class RequestAdmissionTest {
   private static final int REQUESTS_PER_ROUND = 400;
 
   private static ObjectFleet startFleet(Duration delayTarget) {
-    var fleet =
-        new ObjectFleet(
+    CoreConfig defaults = SimulationConfigs.createDefaultConfig();
+ var fleet = new ObjectFleet(
             1,
-            ActorConfig.createDefault().withQueueLimits(delayTarget, Long.MAX_VALUE),
+            new CoreConfig(defaults.cluster(), defaults.activation(), ActorConfig.createDefault(), RoutingConfig.createDefault().withQueueDelayTarget(delayTarget)),
             ObjectDefinition.of("test", ScriptedObject::new));
     fleet.findOwner(FIRST);
     fleet.findOwner(SECOND);
@@ -59,7 +62,7 @@ final class RequestAdmissionTest {
 
   @Test
   void admitsEveryBurstThatIsServedWithinTheTarget() {
-    ObjectFleet fleet = startFleet(ActorConfig.createDefault().queueDelayTarget());
+    ObjectFleet fleet = startFleet(RoutingConfig.createDefault().queueDelayTarget());
 
     assertThat(sendBursts(fleet)).allMatch(answer -> answer.status() == 200);
   }

@@ -1,5 +1,7 @@
 package dev.tenure.core.object.actor;
 
+import dev.tenure.core.object.turn.HostWork;
+import dev.tenure.core.session.admission.AdmissionWindow;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.memory.MemoryAccount;
@@ -54,6 +56,9 @@ import org.jspecify.annotations.Nullable;
  * after the output that was already at the gate. Thread: the shard.
  */
 public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle {
+  /** A refusal is an error to an HTTP client, so this many requests are always admitted. */
+  private static final int MIN_REQUEST_WINDOW = 64;
+
   private static final int MAX_OPERATION_COUNT = 1024;
   private static final int MAX_HISTORY_READ_COUNT = 2;
 
@@ -71,7 +76,8 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
   private final Set<Exchange> exchanges = new LinkedHashSet<>();
   private @Nullable TaskLimiter historyLimiter;
   private @Nullable PinnedSnapshots pinnedSnapshots;
-  private @Nullable RequestAdmission requestAdmission;
+  private @Nullable AdmissionWindow requestWindow;
+ private long timedRequestCount;
   private @Nullable StopReason stopReason;
   private int operationCount;
   private long requestCount;
@@ -475,11 +481,23 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
         });
   }
 
+  /** Times markers instead of requests, so a response that the application defers is no delay. */
   private boolean tryAdmitRequest() {
-    if (requestAdmission == null && exchanges.size() > RequestAdmission.INCREMENT) {
-      requestAdmission = new RequestAdmission(this, host.getContext().cluster());
+    if (requestWindow == null && exchanges.size() > MIN_REQUEST_WINDOW) {
+      requestWindow =
+          host.getSessionContext().admission().createWindow(owned.getId(), MIN_REQUEST_WINDOW);
     }
-    return requestAdmission == null || requestAdmission.tryAdmit(exchanges.size());
+    AdmissionWindow window = requestWindow;
+    if (window == null) {
+      return true;
+    }
+    long number = ++timedRequestCount;
+    if (window.addRequest(number, exchanges.size(), false)
+        && !offer(new HostWork.Marker(_ -> window.handleAnswered(number)))) {
+      window.discardSamples();
+    }
+    return window.getSize() == AdmissionWindow.MAX_SIZE
+        || exchanges.size() <= Math.max(MIN_REQUEST_WINDOW, window.getSize());
   }
 
   /** A wake-up for the outbox alone must not take back the memory that its target waits for. */

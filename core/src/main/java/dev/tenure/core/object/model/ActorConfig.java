@@ -1,6 +1,6 @@
 package dev.tenure.core.object.model;
 
-import dev.tenure.core.model.AdmissionWindow;
+
 import dev.tenure.core.session.SessionLimits;
 import dev.tenure.wire.Limits;
 import java.time.Duration;
@@ -15,7 +15,6 @@ import java.time.Duration;
  * @param handlerTimeout after which a handler is interrupted; a tenth later it is abandoned
  * @param retryDelay the first delay before an alarm, a delivery or a task is retried
  * @param wakeUpScanInterval how often a node lists the wake-up index
- * @param queueDelayTarget the standing delay above which an object refuses HTTP requests
  * @param crowdSize see {@link SessionLimits}
  */
 public record ActorConfig(
@@ -28,7 +27,7 @@ public record ActorConfig(
     Duration retryDelay,
     Duration wakeUpScanInterval,
     Duration quarantineDuration,
-    Duration queueDelayTarget,
+    
     int crowdSize) {
   private static final long MIB = 1 << 20;
   private static final int MAX_RETRY_DOUBLINGS = 9;
@@ -49,12 +48,12 @@ public record ActorConfig(
         Duration.ofMillis(500),
         Duration.ofSeconds(5),
         Duration.ofMinutes(10),
-        AdmissionWindow.DEFAULT_TARGET,
+        
         8);
   }
 
-  /** Sets the delay target, and lowers a mailbox's bound to half of {@code maxQueueBytes}. */
-  public ActorConfig withQueueLimits(Duration delayTarget, long maxQueueBytes) {
+  /** Lowers a mailbox's bound to half of {@code maxQueueBytes}. */
+  public ActorConfig withQueueLimit(long maxQueueBytes) {
     return new ActorConfig(
         maxObjectStateBytes,
         maxMailboxCount,
@@ -65,7 +64,6 @@ public record ActorConfig(
         retryDelay,
         wakeUpScanInterval,
         quarantineDuration,
-        delayTarget,
         crowdSize);
   }
 

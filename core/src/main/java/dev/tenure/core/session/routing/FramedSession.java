@@ -1,5 +1,7 @@
 package dev.tenure.core.session.routing;
 
+import dev.tenure.core.session.admission.InputBudget;
+import dev.tenure.core.session.admission.AdmissionWindow;
 import dev.tenure.api.Position;
 import dev.tenure.core.memory.ChargedQueue;
 import dev.tenure.core.memory.MemoryBudget;
@@ -81,10 +83,10 @@ final class FramedSession extends GatewaySession {
   private final long socketId;
   private ClientFrame.@Nullable Activate activation;
 
-  /** Null until the client pipelines many Sends, is refused, or meets an overloaded shard. */
-  private @Nullable SendWindow window;
+  /** Null until the client is limited, is refused, or meets an overloaded shard. */
+  private @Nullable ClientPacer pacer;
 
-  private OverloadDetector.@Nullable Sample overloadSample;
+  
 
   /** When {@link #lastPosition} last advanced, or the session started. */
   private long lastWriteNanos;
@@ -124,7 +126,8 @@ final class FramedSession extends GatewaySession {
     switch (frame) {
       case Send send -> handleSend(send);
       case ClientFrame.Ephemeral ephemeral -> {
-        if (!needsWindow() || getOrCreateWindow().tryAdmitEphemeral(ephemeral.channel())) {
+        announceWindow();
+ if (pacer == null || pacer.tryAdmitEphemeral(ephemeral.channel())) {
           forwardIfAttached(frame);
         }
       }
@@ -148,9 +151,7 @@ final class FramedSession extends GatewaySession {
 
   private void handlePing(ClientFrame.Ping ping) {
     sendGatewayFrame(new ServerFrame.Pong(ping.id()));
-    if (needsWindow()) {
-      getOrCreateWindow().announceWindow();
-    }
+    announceWindow();
     if (ping.hasWaitingCalls() && !hasWaitingCalls && !isWelcomed) {
       hasWaitingCalls = true;
       expediteLookup();
@@ -163,58 +164,41 @@ final class FramedSession extends GatewaySession {
       return;
     }
     retryFromNumber = NO_RETRY;
-    if (window != null && !window.tryAdmit(send, sends.size())) {
-      context.events.recordEvent("send_window_exceeded");
-      refuseSend(send);
-      return;
-    }
     if (!tryAdmit(send.payload())) {
       refuseSend(send);
-      getOrCreateWindow().handleQueueFull(sends.size());
       return;
     }
-    if (getUpstream() != null) {
-      startSamples(send);
-    }
+    // The client's count includes the Sends that have not reached the shard.
+    long outstandingCount = Math.max(send.number() - send.confirmedThrough(), sends.size() + 1);
+    countRequest(send.number(), outstandingCount, sends.size());
+    announceWindow();
     confirmedThrough = Math.max(confirmedThrough, send.confirmedThrough());
     sends.addLast(send);
     forwardIfAttached(send);
     expediteAttachment();
   }
 
-  private void startSamples(Send send) {
-    if (overloadSample == null) {
-      overloadSample = context.overload.startSampleIfDue(objectId, send.number());
+  /** The first frame of a standby socket has to be Ready. */
+  private void announceWindow() {
+    if (pacer != null
+        || window.getSize() < AdmissionWindow.MAX_SIZE
+        || (context.admission.getIntervalMillis() > 0 && (isWelcomed || !isStandby))) {
+      getOrCreatePacer().announceWindow(window.getSize());
     }
-    if (needsWindow() || SendWindow.countOutstanding(send, sends.size()) > SendWindow.INCREMENT) {
-      getOrCreateWindow().handleForwarded(send, sends.size());
-    }
-  }
-
-  private void discardSamples() {
-    overloadSample = null;
-    if (window != null) {
-      window.discardSamples();
-    }
-  }
-
-  /** Windows follow the Welcome, because a standby socket's first frame has to be Ready. */
-  private boolean needsWindow() {
-    return window != null || (isWelcomed && context.overload.getIntervalMillis() > 0);
   }
 
   private void refuseSend(Send send) {
-    releaseRefused(send.number());
-    long retryAfterMillis = getOrCreateWindow().drawRetryAfterMillis();
+    long retryAfterMillis = getOrCreatePacer().drawRetryAfterMillis();
     sendGatewayFrame(
         new ServerFrame.Retry(send.number(), retryAfterMillis, ErrorCode.OVERLOADED.getCode()));
+    releaseRefused(send.number());
   }
 
-  private SendWindow getOrCreateWindow() {
-    if (window == null) {
-      window = new SendWindow(context, this::sendGatewayFrame);
+  private ClientPacer getOrCreatePacer() {
+    if (pacer == null) {
+      pacer = new ClientPacer(context, this::sendGatewayFrame);
     }
-    return window;
+    return pacer;
   }
 
   private void handleQuery(Query query) {
@@ -231,15 +215,8 @@ final class FramedSession extends GatewaySession {
     if (sends.isEmpty() && queries.isEmpty()) {
       waitingSinceNanos = context.scheduler.getMonotonicNanos();
     }
-    InputBudget budget = context.inputBudget;
-    if (budget.hasRoomFor(payload)
-        && !(budget.isUnderPressure(payload)
-            && (isStalledOrPipelining() || hasUnchargedCopy(payload)))) {
-      return true;
-    }
-    context.events.recordEvent("gateway_overloaded");
-    return false;
-  }
+    return context.admission.tryAdmitInput(payload, () -> isStalledOrPipelining() || hasUnchargedCopy(payload));
+}
 
   /** An attachment may copy all held input to a link at once, which cannot refuse it. */
   private boolean hasUnchargedCopy(byte[] payload) {
@@ -287,10 +264,7 @@ final class FramedSession extends GatewaySession {
     switch (frame.getType()) {
       case ServerFrameCodec.CHANGE -> mirrors.handleChange(frame.getPosition());
       case ServerFrameCodec.CONFIRM, ServerFrameCodec.REJECT -> releaseAnswered(frame.getNumber());
-      case ServerFrameCodec.RETRY -> {
-        releaseRefused(frame.getNumber());
-        getOrCreateWindow().handleQueueFull(sends.size());
-      }
+      case ServerFrameCodec.RETRY -> releaseRefused(frame.getNumber());
       case ServerFrameCodec.ANSWER, ServerFrameCodec.QUERY_ERROR -> {
         releaseQuery(frame.getNumber());
         if (deferredQueries != null) {
@@ -356,12 +330,7 @@ final class FramedSession extends GatewaySession {
     mirrors.handleChange(position);
   }
 
-  @Override
-  public void handleWritable() {
-    // Their answers have waited for the client's network, which says nothing about the cluster.
-    discardSamples();
-    super.handleWritable();
-  }
+  
 
   private void advancePosition(Position position) {
     if (position.sequence() > lastPosition.sequence()) {
@@ -379,21 +348,22 @@ final class FramedSession extends GatewaySession {
       sends.removeFirst();
     }
     markAnswered();
-    if (overloadSample != null && overloadSample.number() <= number) {
-      context.overload.finishSample(overloadSample);
-      overloadSample = null;
-    }
-    if (window != null) {
-      window.handleAnswered(number);
+    window.handleAnswered(number);
+    announceWindow();
+    if (pacer != null) {
+      pacer.handleAnswered();
     }
   }
 
+  /** A queue was full. The window shrinks, so that the client does not resend all it has. */
   private void releaseRefused(long fromNumber) {
     retryFromNumber = Math.min(retryFromNumber, fromNumber);
-    overloadSample = null;
     while (!sends.isEmpty() && sends.getLast().number() >= fromNumber) {
       sends.removeLast();
     }
+    window.discardSamples();
+    window.limitSize(sends.size() / 2);
+    announceWindow();
   }
 
   private void releaseQuery(long id) {
@@ -440,8 +410,7 @@ final class FramedSession extends GatewaySession {
     if (!sends.isEmpty()) {
       interruptedThrough = Math.max(interruptedThrough, sends.getLast().number());
     }
-    discardSamples();
-    if (isFailover && isIdle()) {
+ if (isFailover && isIdle()) {
       long delayNanos = context.random.nextLong(MIN_IDLE_DELAY_NANOS, MAX_IDLE_DELAY_NANOS);
       idleReattachment = context.scheduler.schedule(delayNanos, this::endIdleDelay);
     } else {
@@ -479,7 +448,7 @@ final class FramedSession extends GatewaySession {
 
   @Override
   boolean isInputWindowFull() {
-    return sends.size() > Limits.MAX_UNCONFIRMED_SENDS || queries.size() >= MAX_UNANSWERED_QUERIES;
+    return exceedsWindow(sends.size()) || queries.size() >= MAX_UNANSWERED_QUERIES;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.tenure.core.session.routing;
 
+import dev.tenure.core.session.admission.AdmissionWindow;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.core.memory.ChargedQueue;
@@ -34,6 +35,12 @@ abstract sealed class GatewaySession extends RoutedWork
   private static final int SMALL_STATE_BYTES = 1 << 10;
   private static final int MAX_HELD_BYTES = 8 << 20;
 
+  /** Covers a user who draws at 30 Hz, at more than twice the default target. */
+  private static final int WINDOW_INCREMENT = 8;
+
+  /** Times requests to the owner and back, so that every queue in the cluster counts. */
+  final AdmissionWindow window;
+
   private final ClientSocket socket;
   private final SocketOutput output;
   private final long connectionId;
@@ -49,6 +56,9 @@ abstract sealed class GatewaySession extends RoutedWork
   private boolean isClosed;
   private boolean isReading = true;
   private long heldBytes;
+
+  /** The size of the window when the last request arrived. */
+  private int arrivalWindowSize = AdmissionWindow.MAX_SIZE;
 
   /** Receives the events of one attachment, until it ends. */
   private final class Attachment implements SessionOutput {
@@ -84,6 +94,7 @@ abstract sealed class GatewaySession extends RoutedWork
       RoutingContext context, LinkTable links, SessionRequest request, ClientSocket socket) {
     super(context, links, request.objectId(), request.objectKey());
     this.socket = socket;
+ window = context.admission.createWindow(objectId, WINDOW_INCREMENT);
     connectionId = context.random.nextLong(1, MAX_CONNECTION_ID);
     principal = request.principal();
     path = request.path();
@@ -213,7 +224,9 @@ abstract sealed class GatewaySession extends RoutedWork
   }
 
   @Override
-  public void handleWritable() {
+  public final void handleWritable() {
+    // Their answers have waited for the client's network, which says nothing about the cluster.
+    window.discardSamples();
     output.resume();
   }
 
@@ -248,10 +261,27 @@ abstract sealed class GatewaySession extends RoutedWork
   final void handleDetached(boolean isFailover) {
     attachment = null;
     upstream = null;
-    output.drain();
+ window.discardSamples();
+ output.drain();
     if (!isClosed) {
       handleOwnerChanged(isFailover);
     }
+  }
+
+  /** Precedes the queueing of a request, which follows {@code heldCount} unanswered ones. */
+  final void countRequest(long number, long outstandingCount, int heldCount) {
+    arrivalWindowSize = window.getSize();
+    if (upstream != null) {
+      window.addRequest(number, outstandingCount, heldCount > 0);
+    }
+  }
+
+  /**
+   * Whether the client has sent beyond its window, and is not read until it is within it again. A
+   * window that has shrunk since the last request does not count.
+   */
+  final boolean exceedsWindow(int heldCount) {
+    return heldCount > Math.max(WINDOW_INCREMENT, Math.max(arrivalWindowSize, window.getSize()));
   }
 
   /** Returns a queue of unanswered input, which applies read backpressure. */

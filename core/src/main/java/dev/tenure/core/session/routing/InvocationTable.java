@@ -1,5 +1,6 @@
 package dev.tenure.core.session.routing;
 
+import dev.tenure.core.session.admission.InputBudget;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.session.endpoint.Invocation;
@@ -39,10 +40,7 @@ final class InvocationTable {
       @Nullable ObjectKey objectKey,
       Invocation invocation,
       OutcomeCallback callback) {
-    InputBudget budget = context.inputBudget;
-    if (!budget.hasRoomFor(invocation.body())
-        || (budget.isUnderPressure(invocation.body()) && isStalled(objectId))) {
-      context.events.recordEvent("gateway_overloaded");
+    if (!context.admission.tryAdmitInput(invocation.body(), () -> isStalled(objectId))) {
       callback.handleOutcome(new InvocationResult.Failed(InputBudget.EXHAUSTED, null), "");
       return;
     }

@@ -1,5 +1,6 @@
 package dev.tenure.core.session.routing;
 
+import dev.tenure.core.session.admission.InputBudget;
 import dev.tenure.core.memory.ChargedQueue;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.session.endpoint.PlainMessage;
@@ -18,6 +19,7 @@ final class PlainSession extends GatewaySession {
 
   private final ChargedQueue<PlainMessage> unacknowledged = createInputQueue(PlainMessage::payload);
   private final Runnable removeFromMover;
+ private long acknowledgedCount;
 
   /** Null until the client closes before its messages have been forwarded. */
   private @Nullable Cancellable closeTimer;
@@ -43,6 +45,8 @@ final class PlainSession extends GatewaySession {
       fail(InputBudget.EXHAUSTED);
       return;
     }
+    int heldCount = unacknowledged.size();
+    countRequest(acknowledgedCount + heldCount + 1, heldCount + 1, heldCount);
     unacknowledged.addLast(message);
     SessionInput upstream = getUpstream();
     if (upstream != null) {
@@ -53,7 +57,8 @@ final class PlainSession extends GatewaySession {
   @Override
   void acknowledgePlainMessage() {
     if (!unacknowledged.isEmpty()) {
-      unacknowledged.removeFirst();
+      window.handleAnswered(++acknowledgedCount);
+ unacknowledged.removeFirst();
     }
   }
 
@@ -96,7 +101,7 @@ final class PlainSession extends GatewaySession {
 
   @Override
   boolean isInputWindowFull() {
-    return unacknowledged.size() >= MAX_UNACKNOWLEDGED_MESSAGES
+    return unacknowledged.size() >= MAX_UNACKNOWLEDGED_MESSAGES || exceedsWindow(unacknowledged.size())
         || (!unacknowledged.isEmpty()
             && context.inputBudget.isUnderPressure(unacknowledged.getLast().payload()));
   }

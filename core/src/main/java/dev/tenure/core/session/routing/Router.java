@@ -1,5 +1,6 @@
 package dev.tenure.core.session.routing;
 
+import dev.tenure.core.session.admission.AdmissionController;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.cluster.ClusterListener;
 import dev.tenure.core.cluster.NodeContext;
@@ -61,11 +62,10 @@ public final class Router {
       NodeContext node,
       RoutingConfig config,
       ObjectDirectory<R> directory,
-      OutputStage stage,
-      SocketMover socketMover) {
+      OutputStage stage, AdmissionController admission, SocketMover socketMover) {
     context =
         new RoutingContext(
-            node, config, new EndpointDirectory.Local<>(directory), stage, socketMover);
+            node, config, new EndpointDirectory.Local<>(directory), stage, admission, socketMover);
     links = new LinkTable(context, node.messenger());
     invocations = new InvocationTable(context, links);
     node.cluster()

@@ -1,6 +1,6 @@
 package dev.tenure.core.session.routing;
 
-import dev.tenure.core.model.AdmissionWindow;
+import dev.tenure.core.session.admission.AdmissionController;
 import java.time.Duration;
 
 /**
@@ -11,7 +11,7 @@ import java.time.Duration;
  * @param tickInterval the unit of every link timer, see {@link OwnerMonitor}
  * @param maxBacklogBytes the output that may wait for one slow reader before it is dropped
  * @param linkWindowBytes the unacknowledged bytes in flight in one direction of a link
- * @param queueDelayTarget the standing delay above which a socket's window shrinks
+ * @param queueDelayTarget the standing delay above which a source's window shrinks
  */
 public record RoutingConfig(
     String publicUrl,
@@ -28,7 +28,7 @@ public record RoutingConfig(
         Duration.ofMillis(100),
         16 << 20,
         4 << 20,
-        AdmissionWindow.DEFAULT_TARGET);
+        AdmissionController.DEFAULT_TARGET);
   }
 
   public RoutingConfig withPublicUrl(String url) {

@@ -1,5 +1,7 @@
 package dev.tenure.core.session.routing;
 
+import dev.tenure.core.session.admission.AdmissionController;
+import dev.tenure.core.session.admission.InputBudget;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.cluster.NodeContext;
@@ -43,7 +45,7 @@ final class RoutingContext {
 
   final MemoryAccount memory;
   final InputBudget inputBudget;
-  final OverloadDetector overload;
+  final AdmissionController admission;
   final OwnerCache owners;
 
   final Set<ClientSession> sessions = new LinkedHashSet<>();
@@ -58,8 +60,7 @@ final class RoutingContext {
       NodeContext node,
       RoutingConfig config,
       EndpointDirectory directory,
-      OutputStage stage,
-      SocketMover socketMover) {
+      OutputStage stage, AdmissionController admission, SocketMover socketMover) {
     this.socketMover = socketMover;
     this.scheduler = node.scheduler();
     this.random = node.random();
@@ -71,16 +72,9 @@ final class RoutingContext {
     this.directory = directory;
 
     memory = node.memory();
-    inputBudget = new InputBudget(memory);
-    overload =
-        new OverloadDetector(
-            scheduler,
-            events,
-            stage,
-            inputBudget,
-            config.queueDelayTarget(),
-            () -> cluster.getMembers().size());
-    socketMover.setOverloadSignal(() -> overload.getIntervalMillis() > 0);
+    this.admission = admission;
+ inputBudget = admission.getInputBudget();
+ socketMover.setOverloadSignal(() -> admission.getIntervalMillis() > 0);
     output =
         new OutputContext(
             stage, memory, new DelaySampler(scheduler, events), config.maxBacklogBytes());

@@ -2,6 +2,7 @@ package dev.tenure.core.session.routing;
 
 import static dev.tenure.core.session.routing.PartialFakes.createFake;
 
+import dev.tenure.core.session.admission.AdmissionController;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.cluster.ClusterIdentity;
@@ -79,12 +80,11 @@ final class FakeNode implements ObjectDirectory<FakeNode.Resident> {
             null,
             null,
             new MemoryAccount(budget, scheduler));
-    router =
-        new Router(
+    var stage = new OutputStage(scheduler);
+ router = new Router(
             context,
             config.withPublicUrl("http://" + name),
-            this,
-            new OutputStage(scheduler),
+            this, stage, new AdmissionController(context, stage, config.queueDelayTarget()),
             new SocketMover(context, new SocketCensus(scheduler, member.peer().processId())));
     listener.handleIncarnationStarted(createFake(ReplicatedLog.class, this));
   }

@@ -29,6 +29,7 @@ final class FakeObject implements ObjectEndpoint {
   final List<PlainMessage> plainMessages = new ArrayList<>();
   final List<Invocation> invocations = new ArrayList<>();
   boolean isAnswering = true;
+ boolean acknowledgesPlainMessages;
   byte[] responseBody = new byte[0];
   long feedId = 1;
   long excludedId;
@@ -79,6 +80,9 @@ final class FakeObject implements ObjectEndpoint {
       @Override
       public void handlePlainMessage(PlainMessage message) {
         plainMessages.add(message);
+        if (acknowledgesPlainMessages) {
+          serveRequest(() -> output.sendEvent(new SessionEvent.PlainAcknowledged()));
+        }
       }
 
       @Override
@@ -105,9 +109,13 @@ final class FakeObject implements ObjectEndpoint {
     appliedNumbers.merge(clientId, number, Math::max);
     if (isAnswering) {
       var confirm = new ServerFrame.Confirm(number, new Position(1, number), new byte[0]);
-      pauseService(Duration.ofNanos(serviceNanos));
-      fleet.schedule(busyUntilNanos - fleet.getMonotonicNanos(), () -> sendFrame(output, confirm));
+      serveRequest(() -> sendFrame(output, confirm));
     }
+  }
+
+  private void serveRequest(Runnable answer) {
+    pauseService(Duration.ofNanos(serviceNanos));
+    fleet.schedule(busyUntilNanos - fleet.getMonotonicNanos(), answer);
   }
 
   void pauseService(Duration duration) {

@@ -2,6 +2,7 @@ package dev.tenure.core.session.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.core.session.endpoint.PlainMessage;
 import dev.tenure.wire.ServerFrame;
 import java.time.Duration;
 import java.util.List;
@@ -49,7 +50,8 @@ final class OverloadTest {
     assertThat(quiet.shedCount).isZero();
     assertThat(quiet.socket.getFrames(ServerFrame.Retry.class)).isEmpty();
     assertThat(busy.socket.getFrames(ServerFrame.Retry.class)).isEmpty();
-    assertThat(busiest.socket.getFrames(ServerFrame.Retry.class).isEmpty()).isEqualTo(obeysWindow);
+    assertThat(busiest.socket.getFrames(ServerFrame.Retry.class)).isEmpty();
+ assertThat(busiest.maxLatency.toMillis() < 150).as("the excess waits in the client").isEqualTo(obeysWindow);
     for (PacedClient client : clients) {
       List<Long> numbers = client.socket.getConfirmedNumbers();
       assertThat(numbers).isEqualTo(LongStream.rangeClosed(1, numbers.size()).boxed().toList());
@@ -66,6 +68,27 @@ final class OverloadTest {
     }
 
     assertThat(quiet.shedCount).isZero();
+  }
+
+  @Test
+  void readsABusyPlainSocketOnlyAsFastAsItsOwnerAnswers() {
+    fleet.object.acknowledgesPlainMessages = true;
+    fleet.object.serviceNanos = Duration.ofMillis(5).toNanos();
+    FakeClient busy = FakeClient.openPlain(fleet.nodes.getFirst());
+    PacedClient quiet = startClient(2, 10, true);
+
+    for (int millis = 0; millis < 30_000; millis++) {
+      while (busy.isReading) {
+        busy.session.handlePlainMessage(new PlainMessage(new byte[100], false));
+      }
+      fleet.runFor(Duration.ofMillis(1));
+      if (millis == 20_000) {
+        quiet.resetMeasurement();
+      }
+    }
+
+    assertThat(quiet.maxLatency).isLessThan(Duration.ofMillis(300));
+    assertThat(fleet.object.plainMessages).hasSizeGreaterThan(30 * 180);
   }
 
   @Test

@@ -1,24 +1,32 @@
-package dev.tenure.core.session.routing;
+package dev.tenure.core.session.admission;
 
 import dev.tenure.api.ObjectId;
-import dev.tenure.core.model.AdmissionWindow;
+import dev.tenure.core.cluster.Cluster;
+import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.port.EventRecorder;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.session.output.OutputStage;
 import java.time.Duration;
-import java.util.function.IntSupplier;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Detects an overload that no single socket shows, because each has only a few Sends in flight, and
- * sets the interval at which the shard's sockets then exchange packets. See journal/overload.md.
+ * Decides how much of its clients' work one shard accepts. It times a sample of all requests. When
+ * many objects are slow, it first makes requests cheaper, by an interval between each socket's
+ * packets, and then shrinks every source's {@link AdmissionWindow}. The {@link InputBudget} holds
+ * during a stall, which finishes no sample. See journal/decisions/admission-controller.md.
  *
  * <p>Invariant: an object contributes at most one sample to a period, so a few slow or busy objects
  * pace nobody. Neither does a pause, whose samples all finish in one period.
  *
  * <p>Thread: the shard.
  */
-final class OverloadDetector {
+public final class AdmissionController {
+  public static final Duration DEFAULT_TARGET = Duration.ofMillis(100);
+
+  /** Without a follower the bucket commits, which takes about a target even without a queue. */
+  private static final int SINGLE_MEMBER_TARGET_FACTOR = 10;
+
   private static final int MAX_INTERVAL_MILLIS = 100;
 
   /**
@@ -41,15 +49,14 @@ final class OverloadDetector {
   /** About 256 small writes. A delay with less input than this is not a queue of writes. */
   private static final long MIN_QUEUE_BYTES = 128 << 10;
 
-  /** The Send with this {@code number} is being timed. */
-  record Sample(long number, long startNanos) {}
+  
 
   private final Scheduler scheduler;
   private final EventRecorder events;
   private final OutputStage stage;
   private final InputBudget inputBudget;
   private final Duration target;
-  private final IntSupplier memberCount;
+  private final Cluster cluster;
 
   /** A bit for each hash of an object that has started a sample in this period. */
   private long sampledHashes;
@@ -66,24 +73,39 @@ final class OverloadDetector {
   private int intervalMillis;
   private boolean isQueueStanding;
 
-  OverloadDetector(
-      Scheduler scheduler,
-      EventRecorder events,
-      OutputStage stage,
-      InputBudget inputBudget,
-      Duration target,
-      IntSupplier memberCount) {
-    this.scheduler = scheduler;
-    this.events = events;
+  /** {@code target} is the delay that requests should have under overload. */
+  public AdmissionController(NodeContext node, OutputStage stage, Duration target) {
+    scheduler = node.scheduler();
+    events = node.events();
+    cluster = node.cluster();
+    inputBudget = new InputBudget(node.memory());
     this.stage = stage;
-    this.inputBudget = inputBudget;
     this.target = target;
-    this.memberCount = memberCount;
     nextSampleNanos = scheduler.getMonotonicNanos();
   }
 
+  /** Returns the window of one source, which is not limited at {@code increment} requests. */
+  public AdmissionWindow createWindow(ObjectId objectId, int increment) {
+    return new AdmissionWindow(this, objectId, increment);
+  }
+
+  public InputBudget getInputBudget() {
+    return inputBudget;
+  }
+
+  /** {@code isHeavySource} tells whether the source is stalled or has much unanswered input. */
+  public boolean tryAdmitInput(byte[] payload, BooleanSupplier isHeavySource) {
+    boolean isAdmitted =
+        inputBudget.hasRoomFor(payload)
+            && !(inputBudget.isUnderPressure(payload) && isHeavySource.getAsBoolean());
+    if (!isAdmitted) {
+      events.recordEvent("gateway_overloaded");
+    }
+    return isAdmitted;
+  }
+
   /** Returns the time that clients leave between two messages, or 0 if there is no overload. */
-  int getIntervalMillis() {
+  public int getIntervalMillis() {
     return intervalMillis;
   }
 
@@ -98,29 +120,37 @@ final class OverloadDetector {
   }
 
   /** Returns the period in which a socket gets one Ephemeral through, or 0 if there is no limit. */
-  long getEphemeralPeriod() {
+  public long getEphemeralPeriod() {
     return intervalMillis == MAX_INTERVAL_MILLIS ? periodNumber : 0;
   }
 
-  @Nullable Sample startSampleIfDue(ObjectId objectId, long number) {
-    long hashBit = 1L << objectId.hashCode();
-    if ((sampledHashes & hashBit) != 0) {
-      return null;
-    }
-    long nowNanos = scheduler.getMonotonicNanos();
-    if (nowNanos - nextSampleNanos < 0) {
-      return null;
-    }
-    nextSampleNanos = nowNanos + SAMPLE_SPACING_NANOS;
-    sampledHashes |= hashBit;
-    openPeriod();
-    return new Sample(number, nowNanos);
+  long getNowNanos() {
+    return scheduler.getMonotonicNanos();
   }
 
-  void finishSample(Sample sample) {
-    long targetNanos = AdmissionWindow.scaleTargetNanos(target.toNanos(), memberCount.getAsInt());
+  long getBaseTargetNanos() {
+    return target.toNanos();
+  }
+
+  long getTargetNanos() {
+    return target.toNanos() * (cluster.getMembers().size() > 1 ? 1 : SINGLE_MEMBER_TARGET_FACTOR);
+  }
+
+  /** Returns whether the caller has to time a request to the object with {@code objectHash}. */
+  boolean tryStartSample(int objectHash) {
+    long hashBit = 1L << objectHash;
+    if ((sampledHashes & hashBit) != 0 || getNowNanos() - nextSampleNanos < 0) {
+      return false;
+    }
+    nextSampleNanos = getNowNanos() + SAMPLE_SPACING_NANOS;
+    sampledHashes |= hashBit;
+    openPeriod();
+    return true;
+  }
+
+  void finishSample(long delayNanos) {
+    long targetNanos = getTargetNanos();
     sampleCount++;
-    long delayNanos = scheduler.getMonotonicNanos() - sample.startNanos();
     if (delayNanos > targetNanos) {
       slowCount++;
       slowRatioSum += (double) targetNanos / delayNanos;

@@ -1,4 +1,4 @@
-package dev.tenure.core.session.routing;
+package dev.tenure.core.session.admission;
 
 import dev.tenure.core.memory.ChargedQueue;
 import dev.tenure.core.memory.MemoryAccount;
@@ -18,14 +18,14 @@ import java.util.function.LongConsumer;
  *
  * <p>Thread: the shard.
  */
-final class InputBudget {
+public final class InputBudget {
   /** Approximates the memory around one payload, here and in the owner's mailbox. */
   private static final int OVERHEAD_BYTES = 256;
 
   /** A source is stalled if it has waited this long for an answer. */
-  static final long STALL_NANOS = 250_000_000;
+  public static final long STALL_NANOS = 250_000_000;
 
-  static final HostError EXHAUSTED =
+  public static final HostError EXHAUSTED =
       HostError.of(ErrorCode.OVERLOADED, "the node holds too much unanswered input");
 
   private final MemoryAccount memory;
@@ -35,14 +35,14 @@ final class InputBudget {
     this.memory = memory;
   }
 
-  static int getCost(byte[] payload) {
+  public static int getCost(byte[] payload) {
     return (int) MemoryBudget.getArrayBytes(payload.length) + OVERHEAD_BYTES;
   }
 
   /**
    * Whether such input is admitted only from sources with little input, which is being answered.
    */
-  boolean isUnderPressure(byte[] payload) {
+  public boolean isUnderPressure(byte[] payload) {
     return memory.getBudget().isHalfFull(selectPurpose(getCost(payload)));
   }
 
@@ -51,18 +51,18 @@ final class InputBudget {
   }
 
   /** Input that cannot be refused, such as a plain socket's, is taken until this is true. */
-  boolean isOverLimit(byte[] payload) {
+  public boolean isOverLimit(byte[] payload) {
     return isUnderPressure(payload) && memory.getBudget().isOverLimit();
   }
 
   /** Adds the {@code cost} of one item, which is negative when the item is released. */
-  void add(long cost) {
+  public void add(long cost) {
     usedBytes += cost;
     memory.addBytes(selectPurpose(cost), cost);
   }
 
   /** Returns a queue of input that counts here. {@code onResized} gets each change of its bytes. */
-  <T> ChargedQueue<T> createQueue(Function<T, byte[]> getPayload, LongConsumer onResized) {
+  public <T> ChargedQueue<T> createQueue(Function<T, byte[]> getPayload, LongConsumer onResized) {
     return new ChargedQueue<>(
         memory,
         InputBudget::selectPurpose,
@@ -77,7 +77,7 @@ final class InputBudget {
     return MemoryPurpose.REQUEST.selectBySize(Math.abs(cost));
   }
 
-  long getUsedBytes() {
+  public long getUsedBytes() {
     return usedBytes;
   }
 }
