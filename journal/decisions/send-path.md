@@ -27,8 +27,19 @@ The samples of the Java code lie in trivial methods that first touch an object o
 
 With client TLS at 3,000 writes/s, one run each, the output stage's samples outside the send call and the cipher fell from 0.66 of the send call's to 0.25. That was not timed.
 
-## Options not taken
+## Options not taken at first
 
 - *Reading without Netty.* It can save at most 4% of a shard, and would repeat TLS, half-closure and backpressure.
 - *Fewer copies.* They are 1% of a shard, and several of them isolate the application's arrays from the host's.
 - *Cursors outside the sessions.* At most 4%, part of which is the feed's work that any design has.
+
+## The read path
+
+A second profile, at 15,000 writes/s on two shards a node, gave the same shares: the send call 38%, the output stage 8%, Netty's read path 4%, cursors 4%, turns 10%, releasing output 6%, and the loop's own
+sleeps, polls and clocks 10%. With TLS, the cipher and its engine add 12%, and the handler 1%.
+
+I took the first option above after all, because it needs no second transport. `ChunkReceiver` registers in place of the channel, reads up to 2 KiB into the shard's buffer, decrypts it there, and leaves
+longer input, the end of input and errors to Netty. A socket that keeps up no longer reports its sends to its connection, and a cursor passes six objects fewer.
+
+- **What failed.** After a corrupt record, the engine returned OK and asked for a wrap, and neither a flush nor another unwrap raised its error. The receiver now closes the connection itself.
+- **Not built: fewer packets at the same delay.** Two thirds of the Changes go to rooms of 24 to 48, which have one drawer on average. Only a hold of over 33 ms joins two writes of one drawer.

@@ -71,7 +71,7 @@ public final class Shard {
             ports.imageDisk(),
             new MemoryAccount(node.memory(), scheduler));
     var stage = new OutputStage(scheduler);
-    var admission = new AdmissionController(context, stage, node.routingConfig().queueDelayTarget());
+    var admission = new AdmissionController(context, stage, node.routingConfig().queueDelayTarget(), node.routingConfig().requestTimeout());
  var census = new SocketCensus(scheduler, node.localPeer().processId());
     var sessions =
         new SessionContext(

@@ -84,6 +84,21 @@ class BlockingHandlerTest {
     }
   }
 
+  @Test
+  void refusesTheRequestsOfABurstThatCannotFinishInTime() {
+    owner.getLoop().setSlowTurnRate(1);
+    var answers =
+        IntStream.range(0, 1500)
+            .mapToObj(_ -> fleet.submit(owner, FIRST, "POST", "alarm job 3600", null, null))
+            .toList();
+
+    fleet.runFor(Duration.ofSeconds(45));
+
+    var countByStatus = answers.stream().collect(Collectors.groupingBy(answer -> answer.getFirst().status(), Collectors.counting()));
+    assertThat(countByStatus).containsOnlyKeys(200, 503).containsEntry(200, (long) jobCount);
+    assertThat(jobCount).isGreaterThan(200);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"put a 1", "alarm later 3600"})
   void runsFewSlowAlarmsBeforeEachRequest(String command) {

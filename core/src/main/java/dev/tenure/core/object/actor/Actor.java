@@ -1,5 +1,6 @@
 package dev.tenure.core.object.actor;
 
+import dev.tenure.core.session.admission.AdmissionController;
 import dev.tenure.core.object.turn.HostWork;
 import dev.tenure.core.session.admission.AdmissionWindow;
 import dev.tenure.api.ObjectId;
@@ -132,7 +133,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
     var exchange = new Exchange(exchanges, callback, arrivalNanos);
     switch (invocation) {
       case Invocation.Http http -> {
-        if (tryAdmitRequest()) {
+        if (tryAdmitRequest(exchange)) {
           checkLastPosition(new HttpWork(exchange, http, false));
         } else {
           host.recordEvent("request_window_exceeded");
@@ -482,14 +483,18 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
   }
 
   /** Times markers instead of requests, so a response that the application defers is no delay. */
-  private boolean tryAdmitRequest() {
-    if (requestWindow == null && exchanges.size() > MIN_REQUEST_WINDOW) {
+  private boolean tryAdmitRequest(Exchange exchange) {
+    AdmissionController admission = host.getSessionContext().admission();
+ if (requestWindow == null && exchanges.size() > MIN_REQUEST_WINDOW) {
       requestWindow =
-          host.getSessionContext().admission().createWindow(owned.getId(), MIN_REQUEST_WINDOW);
+          admission.createWindow(owned.getId(), MIN_REQUEST_WINDOW);
     }
     AdmissionWindow window = requestWindow;
     if (window == null) {
       return true;
+    }
+    if (exchanges.size() > MIN_REQUEST_WINDOW) {
+      exchange.setStartDeadline(admission.computeStartDeadlineMillis());
     }
     long number = ++timedRequestCount;
     if (window.addRequest(number, exchanges.size(), false)

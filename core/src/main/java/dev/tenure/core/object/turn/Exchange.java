@@ -19,6 +19,7 @@ public final class Exchange {
   private final Consumer<InvocationResult> callback;
   private final long arrivalNanos;
   private InvocationResult partialOutcome = INTERRUPTED;
+  private long startDeadlineMillis = Long.MAX_VALUE;
 
   public Exchange(
       Set<Exchange> openExchanges, Consumer<InvocationResult> callback, long arrivalNanos) {
@@ -35,6 +36,18 @@ public final class Exchange {
   /** It is 0 unless tracing is configured. */
   public long getArrivalNanos() {
     return arrivalNanos;
+  }
+
+  /** Precedes the queueing of a request that is refused if its first turn starts later. */
+  public void setStartDeadline(long timeMillis) {
+    startDeadlineMillis = timeMillis;
+  }
+
+  /** Returns false if this is the first attempt, and too late. Thread: a turn. */
+  boolean tryStart(long timeMillis) {
+    boolean isInTime = timeMillis <= startDeadlineMillis;
+    startDeadlineMillis = Long.MAX_VALUE;
+    return isInTime;
   }
 
   public void finish(InvocationResult outcome) {

@@ -69,6 +69,10 @@ public record HttpWork(
     if (repeatStoredAnswer(runtime)) {
       return;
     }
+    if (!exchange.tryStart(runtime.getOutput().getTimeMillis())) {
+      refuse(runtime, Refusal.of(ErrorCode.OVERLOADED, "the request waited too long to start"));
+      return;
+    }
     Refusal untimely =
         getKey() == null
             ? null

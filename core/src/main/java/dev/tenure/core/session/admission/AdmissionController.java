@@ -56,6 +56,7 @@ public final class AdmissionController {
   private final OutputStage stage;
   private final InputBudget inputBudget;
   private final Duration target;
+ private final Duration requestTimeout;
   private final Cluster cluster;
 
   /** A bit for each hash of an object that has started a sample in this period. */
@@ -74,7 +75,8 @@ public final class AdmissionController {
   private boolean isQueueStanding;
 
   /** {@code target} is the delay that requests should have under overload. */
-  public AdmissionController(NodeContext node, OutputStage stage, Duration target) {
+  public AdmissionController(NodeContext node, OutputStage stage, Duration target, Duration requestTimeout) {
+ this.requestTimeout = requestTimeout;
     scheduler = node.scheduler();
     events = node.events();
     cluster = node.cluster();
@@ -87,6 +89,14 @@ public final class AdmissionController {
   /** Returns the window of one source, which is not limited at {@code increment} requests. */
   public AdmissionWindow createWindow(ObjectId objectId, int increment) {
     return new AdmissionWindow(this, objectId, increment);
+  }
+
+  /**
+   * Returns the wall time by which a request that joins a long queue has to start. A later one
+   * would probably be answered after its timeout, and so would all that follow it.
+   */
+  public long computeStartDeadlineMillis() {
+    return scheduler.getWallMillis() + requestTimeout.toMillis() / 2;
   }
 
   public InputBudget getInputBudget() {

@@ -84,7 +84,7 @@ final class FakeNode implements ObjectDirectory<FakeNode.Resident> {
  router = new Router(
             context,
             config.withPublicUrl("http://" + name),
-            this, stage, new AdmissionController(context, stage, config.queueDelayTarget()),
+            this, stage, new AdmissionController(context, stage, config.queueDelayTarget(), config.requestTimeout()),
             new SocketMover(context, new SocketCensus(scheduler, member.peer().processId())));
     listener.handleIncarnationStarted(createFake(ReplicatedLog.class, this));
   }

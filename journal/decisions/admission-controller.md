@@ -1,0 +1,39 @@
+# One admission controller for each shard
+
+## Problem
+
+A review counted seven classes that throttle. Three of them timed requests, each with samples of its own, and plain WebSockets had no limit by delay.
+Three kinds of work were also done although nobody could use the result:
+
+- An access check spent its timeout in the queue. With a rule of 1 s and twice the arrivals that its threads could serve, a node admitted nobody for 32 to 102 s.
+- An HTTP request ran after its gateway had given it up.
+- A client's hedge replaced a socket that was only slow: 0 to 149 disconnects in a run without any fault.
+
+## Decision
+
+| Part | Rule |
+|---|---|
+| `AdmissionController` | One for each shard. It gets a sample from every kind of source, sets the clients' interval, and admits input to memory. |
+| `AdmissionWindow` | One for each `tenure.v1` socket, plain socket and busy HTTP object. The rule is that of `journal/overload.md`. |
+| Enforcement | A socket beyond its window is not read. |
+| Deadlines | A check starts within 5 s or not at all, and then has its whole timeout. An HTTP request behind over 64 others starts within half of its timeout. |
+| Hedges | The owner sends the first socket its answers and a Pong, and the hedge its Ready 300 ms later. |
+
+A client that ignored its window used to get Retry. The gateway therefore tracked three generations of the window, to know which one the client had received, and cut the window at each
+refusal so that such a client gained nothing. Not reading needs neither. On the manual clock, a client that offers 7,000 writes/s and ignores the window leaves an obedient one over 40% of a capacity of 5,000, as before.
+
+## What stays separate
+
+`TurnWindow` and `LinkQuota` bound the memory of *output*, and `ReadPacer` divides a loop's time. None of them admits a request or uses a delay, so moving them into the controller would have deleted nothing.
+Access checks keep their own queue, because the threads of a type serve all shards.
+
+## Options not taken
+
+| Option | Against it |
+|---|---|
+| No window: a source adds nothing while its oldest request exceeds the target | Shares follow the offered rates, and a burst of 4,096 passes before the first request is late. |
+| One count of permits for the shard, with a fair queue | The objects of a failed owner would hold the permits of all others. |
+| Refusing new sockets and hedges under overload | The survivors of a failure at peak are overloaded just when its clients arrive. |
+| Newest access check first | A hedge would overtake the socket that it is to replace. |
+| Holding Ready for 2 s behind a silent gateway | Built first. It keeps the connection through a stall of 2 s, but the clients of a paused gateway then recover in over 2 s instead of 0.4. Ready is now held only if the gateway has sent within 300 ms. |
+| Turning every hedge into a move, which keeps the connection | Messages on the silent socket may be lost, and the application must learn that. |
