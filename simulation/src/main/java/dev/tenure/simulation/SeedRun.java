@@ -1,6 +1,5 @@
 package dev.tenure.simulation;
 
-import java.util.SplittableRandom;
 import dev.tenure.core.CoreConfig;
 import dev.tenure.simulation.check.Checker;
 import dev.tenure.simulation.fault.FaultInjector;
@@ -15,6 +14,7 @@ import java.io.PrintStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +57,7 @@ public final class SeedRun {
     Throwable failure = null;
     try {
       runPhases(world, drawCpuUtilization(seed));
- } catch (AssertionError | RuntimeException e) {
+    } catch (AssertionError | RuntimeException e) {
       failure = e;
     }
     return new Result(

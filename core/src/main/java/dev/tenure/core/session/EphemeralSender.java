@@ -1,12 +1,12 @@
 package dev.tenure.core.session;
 
-import org.jspecify.annotations.Nullable;
 import dev.tenure.core.memory.ChargedQueue;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.wire.ClientFrame;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ephemeral channels of one session. Its frames pass neither the log nor the gate, and those

@@ -42,7 +42,7 @@ final class FeedPublisher {
     if (target == null) {
       target = new Target(relay);
       targets.add(target);
- updateSoleRelay();
+      updateSoleRelay();
     }
     target.readerCount++;
     readerCount++;
@@ -54,7 +54,7 @@ final class FeedPublisher {
     readerCount--;
     if (--target.readerCount == 0) {
       targets.remove(target);
- updateSoleRelay();
+      updateSoleRelay();
     }
   }
 

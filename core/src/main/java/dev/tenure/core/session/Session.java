@@ -1,6 +1,5 @@
 package dev.tenure.core.session;
 
-
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.api.Request;
@@ -314,8 +313,6 @@ public final class Session implements SessionInput {
   public void setConnectionId(long connectionId) {
     this.connectionId = connectionId;
   }
-
-  
 
   public String getClientId() {
     return Objects.requireNonNull(clientId, "a plain socket has no client id");

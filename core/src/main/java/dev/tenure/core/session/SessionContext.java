@@ -1,11 +1,11 @@
 package dev.tenure.core.session;
 
-import dev.tenure.core.session.admission.AdmissionController;
 import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.cluster.placement.SocketCensus;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.port.EventRecorder;
 import dev.tenure.core.port.Scheduler;
+import dev.tenure.core.session.admission.AdmissionController;
 import dev.tenure.core.session.output.OutputStage;
 
 /**
@@ -15,7 +15,8 @@ import dev.tenure.core.session.output.OutputStage;
  */
 public record SessionContext(
     NodeContext node,
-    OutputStage stage, AdmissionController admission,
+    OutputStage stage,
+    AdmissionController admission,
     SocketCensus census,
     SessionLimits limits,
     String ownerUrl) {

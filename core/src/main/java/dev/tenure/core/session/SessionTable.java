@@ -1,6 +1,5 @@
 package dev.tenure.core.session;
 
-
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.PlainMessage;
@@ -123,15 +122,13 @@ public final class SessionTable {
                     && !session.isAwaitingActivation())
         .reduce((_, newer) -> newer)
         .filter(session -> session.relay.isResponsive())
-.filter(session -> !session.relay.getProcessId().equals(standby.relay.getProcessId()))
+        .filter(session -> !session.relay.getProcessId().equals(standby.relay.getProcessId()))
         .orElse(null);
   }
 
   public Subscriptions getSubscriptions() {
     return subscriptions;
   }
-
-  
 
   public int getCount() {
     return sessions.size();

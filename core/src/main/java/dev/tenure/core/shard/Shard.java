@@ -1,6 +1,5 @@
 package dev.tenure.core.shard;
 
-import dev.tenure.core.session.admission.AdmissionController;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.BucketClient.Urgency;
@@ -15,6 +14,7 @@ import dev.tenure.core.object.host.ObjectHost;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.port.ShardPorts;
 import dev.tenure.core.session.SessionContext;
+import dev.tenure.core.session.admission.AdmissionController;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.session.output.OutputStage;
@@ -71,12 +71,19 @@ public final class Shard {
             ports.imageDisk(),
             new MemoryAccount(node.memory(), scheduler));
     var stage = new OutputStage(scheduler);
-    var admission = new AdmissionController(context, stage, node.routingConfig().queueDelayTarget(), node.routingConfig().requestTimeout());
- var census = new SocketCensus(scheduler, node.localPeer().processId());
+    var admission =
+        new AdmissionController(
+            context,
+            stage,
+            node.routingConfig().queueDelayTarget(),
+            node.routingConfig().requestTimeout());
+    var census = new SocketCensus(scheduler, node.localPeer().processId());
     var sessions =
         new SessionContext(
             context,
-            stage, admission, census,
+            stage,
+            admission,
+            census,
             node.actorConfig().createSessionLimits(),
             node.routingConfig().publicUrl());
     actorHost = new ActorHost(context, node.actorConfig(), node.application(), sessions);

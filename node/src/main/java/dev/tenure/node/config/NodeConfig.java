@@ -245,7 +245,7 @@ public final class NodeConfig {
                     : Math.min(MAX_DEFAULT_IMAGE_BYTES, diskBytes / 4))
             .withClaimTimeout(getClaimTimeout(options)),
         ActorConfig.create(options.maxObjectSize.bytes(), options.handlerTimeout)
-            .withQueueLimit( heapBytes / 16),
+            .withQueueLimit(heapBytes / 16),
         RoutingConfig.createDefault()
             .withPublicUrl(Objects.toString(options.publicUrl, ""))
             .withQueueDelayTarget(options.queueDelayTarget));

@@ -1,9 +1,5 @@
 package dev.tenure.node.gateway;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.FutureTask;
-import java.time.Duration;
-import io.netty.channel.Channel;
 import dev.tenure.api.AccessRequest;
 import dev.tenure.api.AccessRule;
 import dev.tenure.api.Principal;
@@ -14,15 +10,18 @@ import dev.tenure.core.object.turn.AccessErrors;
 import dev.tenure.core.object.turn.ApplicationException;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
-
+import io.netty.channel.Channel;
 import io.netty.util.concurrent.Promise;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -85,13 +84,16 @@ final class Authorizer implements AutoCloseable {
   }
 
   /**
-   * Reports one result on the thread of {@code channel}, or inside this call if no rule has to be waited for.
+   * Reports one result on the thread of {@code channel}, or inside this call if no rule has to be
+   * waited for.
    */
   void authorize(
       ObjectRequest request,
       String frameToken,
-      Purpose purpose, Channel channel, Consumer<Result> callback) {
- boolean isWebSocket = purpose != Purpose.HTTP_REQUEST;
+      Purpose purpose,
+      Channel channel,
+      Consumer<Result> callback) {
+    boolean isWebSocket = purpose != Purpose.HTTP_REQUEST;
     String type = request.objectId().type();
     ObjectDefinition definition = application.findDefinition(type).orElse(null);
     AccessRule rule = definition == null ? null : definition.accessRule();

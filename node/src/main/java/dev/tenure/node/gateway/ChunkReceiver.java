@@ -1,6 +1,5 @@
 package dev.tenure.node.gateway;
 
-import javax.net.ssl.SSLException;
 import dev.tenure.node.loop.SocketTransport;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -18,6 +17,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,7 +107,7 @@ final class ChunkReceiver {
       SSLEngineResult result;
       do {
         result = tls.unwrap(ciphertext, plaintext);
-} while (ciphertext.hasRemaining() && result.bytesConsumed() + result.bytesProduced() > 0);
+      } while (ciphertext.hasRemaining() && result.bytesConsumed() + result.bytesProduced() > 0);
       if (plaintext.position() > 0) {
         int byteCount = plaintext.position();
         plaintext.clear();

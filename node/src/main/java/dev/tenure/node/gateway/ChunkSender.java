@@ -1,6 +1,5 @@
 package dev.tenure.node.gateway;
 
-import java.lang.foreign.MemorySegment;
 import dev.tenure.core.memory.MemoryAccount;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -11,6 +10,7 @@ import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -89,8 +89,6 @@ final class ChunkSender {
     ChannelOutboundBuffer output = channel.unsafe().outboundBuffer();
     return output == null || output.totalPendingWriteBytes() > 0;
   }
-
-  
 
   private static ByteBuf copyRemainder(Channel channel, ByteBuffer bytes) {
     return channel.alloc().ioBuffer(bytes.remaining()).writeBytes(bytes);

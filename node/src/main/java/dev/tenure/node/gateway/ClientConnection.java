@@ -33,7 +33,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Thread: an HTTP thread, and from a WebSocket upgrade on the object's shard.
  */
-final class ClientConnection extends ChannelInboundHandlerAdapter implements ChunkReceiver.Listener {
+final class ClientConnection extends ChannelInboundHandlerAdapter
+    implements ChunkReceiver.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
 
   /** The time without progress after which a connection yields memory that others wait for. */

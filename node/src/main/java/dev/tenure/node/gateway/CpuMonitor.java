@@ -9,7 +9,8 @@ import java.util.function.DoubleConsumer;
 
 /**
  * Reports the utilization of the container's quota or of the CPUs that the process may use,
- * whichever is higher, smoothed over about 2 s. Other processes and virtual machines count, because the loops compete with them.
+ * whichever is higher, smoothed over about 2 s. Other processes and virtual machines count, because
+ * the loops compete with them.
  *
  * <p>Thread: one of its own.
  */
@@ -24,7 +25,7 @@ final class CpuMonitor implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("cpu-monitor").daemon().factory());
   private CpuTimes times = CpuTimes.read();
- private double utilization;
+  private double utilization;
   private double reportedUtilization;
 
   /** {@code listener} gets a value from 0 to 1. */

@@ -208,7 +208,7 @@ final class HttpExchange {
         objectRequest,
         "",
         isWebSocket ? Authorizer.Purpose.NEW_SOCKET : Authorizer.Purpose.HTTP_REQUEST,
- connection.channel,
+        connection.channel,
         result -> {
           switch (result) {
             case Authorizer.Admitted(Principal principal) -> reserveClaims(principal, onAdmitted);
@@ -238,7 +238,7 @@ final class HttpExchange {
     if (connection.channel.isActive()) {
       GatewayShard shard = context.placeSocket(objectRequest, connection.channel);
       shard.receiver.addChannel(connection.channel, connection);
- connection.moveToWorker(shard.worker, () -> upgrade.complete(shard, principal));
+      connection.moveToWorker(shard.worker, () -> upgrade.complete(shard, principal));
     }
   }
 

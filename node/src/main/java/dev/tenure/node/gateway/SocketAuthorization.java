@@ -52,7 +52,8 @@ final class SocketAuthorization {
     connection.context.authorizer.authorize(
         request,
         token,
-        purpose, connection.channel,
+        purpose,
+        connection.channel,
         result -> {
           isChecking = false;
           switch (result) {
@@ -90,7 +91,10 @@ final class SocketAuthorization {
       waitingToken = token;
       return;
     }
-    authorize(token, Authorizer.Purpose.REFRESH, principal -> {
+    authorize(
+        token,
+        Authorizer.Purpose.REFRESH,
+        principal -> {
           // The name scopes deduplication, so it cannot change under unconfirmed Sends.
           if (!principal.name().equals(principalName)) {
             onFailure.accept(

@@ -268,7 +268,8 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
       return;
     }
     isAuthorizing = true;
-    authorization.authorize(hello.token(), Authorizer.Purpose.NEW_SOCKET, principal -> openSession(principal, hello));
+    authorization.authorize(
+        hello.token(), Authorizer.Purpose.NEW_SOCKET, principal -> openSession(principal, hello));
   }
 
   void openSession(Principal principal, ClientFrame.@Nullable Hello hello) {

@@ -1,8 +1,5 @@
 package dev.tenure.node.gateway;
 
-import io.netty.channel.Channel;
-import io.netty.handler.ssl.SslHandler;
-import io.netty.channel.ChannelHandlerContext;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.session.endpoint.EncodedFrame;
@@ -11,8 +8,10 @@ import dev.tenure.core.session.routing.CloseCodes;
 import dev.tenure.wire.ServerFrame;
 import dev.tenure.wire.ServerFrameCodec;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.unix.Socket;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
@@ -20,6 +19,7 @@ import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
@@ -49,7 +49,7 @@ final class WebSocketWriter implements OutputSocket {
   private final ClientConnection connection;
   private final Channel channel;
   private final GatewayContext context;
- private final ChunkSender sender;
+  private final ChunkSender sender;
   private final @Nullable Socket socket;
   private final @Nullable ChannelHandlerContext tls;
   private final MemoryAccount memory;
@@ -85,8 +85,8 @@ final class WebSocketWriter implements OutputSocket {
     this.connection = connection;
     this.onWritable = onWritable;
     context = connection.context;
- channel = connection.channel;
- memory = shard.outputMemory;
+    channel = connection.channel;
+    memory = shard.outputMemory;
     sender = shard.sender;
     socket = ChunkSender.findSocket(channel);
     tls = channel.pipeline().context(SslHandler.class);
@@ -97,12 +97,12 @@ final class WebSocketWriter implements OutputSocket {
                 _ -> {
                   isClosing = true;
                   if (messages != null) {
- messages.clear();
- messages = null;
- }
+                    messages.clear();
+                    messages = null;
+                  }
                   countBacklog();
-});
-}
+                });
+  }
 
   void handleHandshakeWritten() {
     otherWriteCount--;
@@ -124,9 +124,9 @@ final class WebSocketWriter implements OutputSocket {
       return;
     }
     if (messages == null) {
- messages = sender.acquireQueue();
- messages.setSplitFrames(splitsFrames);
- }
+      messages = sender.acquireQueue();
+      messages.setSplitFrames(splitsFrames);
+    }
     messages.add(frame);
     countBacklog();
     if (countedBytes > MAX_UNCHARGED_BYTES) {
@@ -207,12 +207,11 @@ final class WebSocketWriter implements OutputSocket {
     }
     context.socketWriteTotal.increment();
     ByteBuffer buffer = sender.beginChunk();
-    int payloadBytes =
-        messages.writeChunk(buffer, context.selectWriteBytes(getQueuedBytes()));
+    int payloadBytes = messages.writeChunk(buffer, context.selectWriteBytes(getQueuedBytes()));
     if (messages.isEmpty()) {
- sender.releaseQueue(messages);
- messages = null;
- }
+      sender.releaseQueue(messages);
+      messages = null;
+    }
     int chunkBytes = buffer.flip().remaining();
     try {
       sendChunk(payloadBytes);
@@ -223,7 +222,7 @@ final class WebSocketWriter implements OutputSocket {
       return 0;
     }
     countBacklog();
- writeControlFrames();
+    writeControlFrames();
     return chunkBytes;
   }
 
@@ -264,7 +263,8 @@ final class WebSocketWriter implements OutputSocket {
       return;
     }
     long unwrittenBytes =
-        (isChunkInChannel ? channelBytes : 0) + (messages == null ? 0L : messages.getPayloadBytes());
+        (isChunkInChannel ? channelBytes : 0)
+            + (messages == null ? 0L : messages.getPayloadBytes());
     connection.addUnwrittenBytes(unwrittenBytes - backlogBytes);
     backlogBytes = unwrittenBytes;
     long heldBytes =
@@ -286,7 +286,7 @@ final class WebSocketWriter implements OutputSocket {
     }
     isChunkInChannel = false;
     markWritten(payloadBytes);
- countBacklog();
+    countBacklog();
     if (isClosing) {
       writeRemainingOutput();
     } else {
@@ -297,8 +297,8 @@ final class WebSocketWriter implements OutputSocket {
   private void sendControlFrame(WebSocketFrame frame) {
     connection.addUnwrittenBytes(getWireBytes(frame));
     if (controlFrames == null) {
- controlFrames = new ArrayDeque<>(1);
- }
+      controlFrames = new ArrayDeque<>(1);
+    }
     controlFrames.add(frame);
     writeControlFrames();
   }
@@ -330,10 +330,7 @@ final class WebSocketWriter implements OutputSocket {
       sendControlFrame(last);
     } else if (closesConnection && last == null) {
       closesConnection = false;
-      var _ =
-          channel
-              .writeAndFlush(Unpooled.EMPTY_BUFFER)
-              .addListener(ChannelFutureListener.CLOSE);
+      var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
     }
   }
 

@@ -31,6 +31,6 @@ final class ReadPacer {
   void recordRead(long startNanos, long endNanos, int socketCount) {
     readEndNanos = endNanos;
     long maxNanos = Math.max(MAX_PAUSE_NANOS, socketCount * MAX_PAUSE_PER_SOCKET_NANOS);
- pauseNanos = Math.min(WORK_PER_READ_FACTOR * (endNanos - startNanos), maxNanos);
+    pauseNanos = Math.min(WORK_PER_READ_FACTOR * (endNanos - startNanos), maxNanos);
   }
 }

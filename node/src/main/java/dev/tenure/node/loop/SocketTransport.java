@@ -1,13 +1,11 @@
 package dev.tenure.node.loop;
 
-import java.util.Objects;
-import io.netty.util.AttributeKey;
-import io.netty.channel.IoHandle;
-import io.netty.channel.Channel;
 import dev.tenure.node.common.OperatorException;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -21,8 +19,10 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.FileDescriptor;
+import io.netty.util.AttributeKey;
 import java.lang.reflect.Field;
 import java.net.InetSocketAddress;
+import java.util.Objects;
 
 /** Selects Netty's transport: epoll where it is available, and NIO elsewhere. */
 public final class SocketTransport {
@@ -30,7 +30,9 @@ public final class SocketTransport {
 
   private SocketTransport() {}
 
-  /** Makes {@code handle} get the events of {@code channel}, once a {@link CoreLoop} registers it. */
+  /**
+   * Makes {@code handle} get the events of {@code channel}, once a {@link CoreLoop} registers it.
+   */
   public static void setIoHandle(Channel channel, IoHandle handle) {
     channel.attr(IO_HANDLE).set(handle);
   }

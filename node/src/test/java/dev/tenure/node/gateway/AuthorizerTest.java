@@ -95,7 +95,8 @@ final class AuthorizerTest {
           }
         };
     var results = Stream.generate(CompletableFuture<Authorizer.Result>::new).limit(count).toList();
-    results.forEach(result -> authorizer.authorize(request, "", purpose, channel, result::complete));
+    results.forEach(
+        result -> authorizer.authorize(request, "", purpose, channel, result::complete));
     return results;
   }
 }

@@ -115,7 +115,8 @@ class ChunkReceiverTest {
       certificate.delete();
     }
     transport.setTcpNoDelay(true);
-    transport.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), startServer(context)));
+    transport.connect(
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), startServer(context)));
     Socket client = transport;
     Channel channel = accepted.get();
     if (context != null) {
@@ -168,8 +169,6 @@ class ChunkReceiverTest {
       pipelineCount.incrementAndGet();
       received.add(ByteBufUtil.getBytes(input));
     }
-
-    
   }
 
   /** Splits each write at random, also inside the header of a TLS record. */

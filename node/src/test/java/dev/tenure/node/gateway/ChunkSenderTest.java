@@ -48,7 +48,8 @@ class ChunkSenderTest {
 
   @ParameterizedTest
   @CsvSource({"OPENSSL, TLSv1.3", "OPENSSL, TLSv1.2", "JDK, TLSv1.3"})
-  @SuppressWarnings("deprecation") // Its successor needs a further library.
+  // The certificate's successor needs a further library, and the nested future is awaited.
+  @SuppressWarnings({"deprecation", "FutureReturnValueIgnored"})
   void keepsTheOrderOfTlsRecordsWhileTheKernelsBufferFills(SslProvider provider, String protocol)
       throws Exception {
     assumeTrue(Epoll.isAvailable());

@@ -9,8 +9,8 @@ import dev.tenure.api.DurableObject;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.object.actor.Application;
 import dev.tenure.core.object.model.ObjectDefinition;
-import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
@@ -28,7 +28,8 @@ final class PublicListenerTest {
             new ObjectId("note", "a"), null, 0, "GET", "", "", List.of(header), null, null);
     var result = new AtomicReference<Authorizer.Result>();
     try (var authorizer = new Authorizer(Application.of(definition), allowsAnonymous)) {
-      authorizer.authorize(request, "", Authorizer.Purpose.HTTP_REQUEST, new EmbeddedChannel(), result::set);
+      authorizer.authorize(
+          request, "", Authorizer.Purpose.HTTP_REQUEST, new EmbeddedChannel(), result::set);
     }
     return result.get();
   }

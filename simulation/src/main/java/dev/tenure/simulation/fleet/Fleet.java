@@ -46,7 +46,6 @@ public final class Fleet {
     applicationFactory = factory;
   }
 
-  
   double getCpuUtilization() {
     return cpuUtilization;
   }

@@ -141,7 +141,8 @@ final class NodeProcess {
             fleet.getConfig(),
             fleet.createApplication(processId),
             new MemoryBudget(fleet.getMemoryBudgetBytes()));
-    core.getShards().forEach(shard -> shard.getRouter().setCpuUtilization(fleet.getCpuUtilization()));
+    core.getShards()
+        .forEach(shard -> shard.getRouter().setCpuUtilization(fleet.getCpuUtilization()));
     core.start(message -> exitAsRefused(identity.diskId(), message));
   }
 

@@ -1,10 +1,10 @@
 package dev.tenure.simulation.fleet;
 
-import dev.tenure.core.session.output.OutputSocket;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.PlainMessage;
+import dev.tenure.core.session.output.OutputSocket;
 import dev.tenure.core.session.routing.ClientSession;
 import dev.tenure.core.session.routing.ClientSocket;
 import dev.tenure.core.session.routing.Router;

@@ -126,7 +126,6 @@ public final class SimulationConfigs {
         Duration.ofMillis(100),
         Duration.ofSeconds(drawOneOf(world, 1, 3)),
         Duration.ofSeconds(2),
-        
         drawOneOf(world, 1, 1, 2, actor.crowdSize()));
   }
 

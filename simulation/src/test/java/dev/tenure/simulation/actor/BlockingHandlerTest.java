@@ -94,7 +94,10 @@ class BlockingHandlerTest {
 
     fleet.runFor(Duration.ofSeconds(45));
 
-    var countByStatus = answers.stream().collect(Collectors.groupingBy(answer -> answer.getFirst().status(), Collectors.counting()));
+    var countByStatus =
+        answers.stream()
+            .collect(
+                Collectors.groupingBy(answer -> answer.getFirst().status(), Collectors.counting()));
     assertThat(countByStatus).containsOnlyKeys(200, 503).containsEntry(200, (long) jobCount);
     assertThat(jobCount).isGreaterThan(200);
   }

@@ -70,7 +70,7 @@ class ClientIdentityTest {
   @Test
   void probesTheFirstSocketBeforeItsHedgeIsReady() {
     TestSocket local = openSocketAtOwner();
- TestSocket hedge = openHedge();
+    TestSocket hedge = openHedge();
 
     local.waitFor(ServerFrame.Pong.class);
     fleet.runFor(Duration.ofMillis(250));
@@ -82,7 +82,7 @@ class ClientIdentityTest {
   @Test
   void sendsReadyAtOnceWhenTheFirstSocketCloses() {
     TestSocket local = openSocketAtOwner();
- TestSocket hedge = openHedge();
+    TestSocket hedge = openHedge();
     local.waitFor(ServerFrame.Pong.class);
 
     local.disconnect();
@@ -95,7 +95,8 @@ class ClientIdentityTest {
   void sendsReadyAtOnceWhenTheFirstSocketsGatewayIsSilent() {
     SimulatedNode owner = fleet.findOwner(FIRST);
     SimulatedNode gateway = findOtherNode(owner);
-    new TestSocket(fleet, gateway, FIRST, createHello("client", "", false)).waitFor(ServerFrame.Welcome.class);
+    new TestSocket(fleet, gateway, FIRST, createHello("client", "", false))
+        .waitFor(ServerFrame.Welcome.class);
     var _ = gateway.suspend(false);
     fleet.runFor(Duration.ofMillis(450));
 
@@ -318,7 +319,8 @@ class ClientIdentityTest {
   }
 
   private TestSocket openSocketAtOwner() {
-    var socket = new TestSocket(fleet, fleet.findOwner(FIRST), FIRST, createHello("client", "", false));
+    var socket =
+        new TestSocket(fleet, fleet.findOwner(FIRST), FIRST, createHello("client", "", false));
     socket.waitFor(ServerFrame.Welcome.class);
     return socket;
   }
@@ -328,10 +330,14 @@ class ClientIdentityTest {
   }
 
   private SimulatedNode findOtherNode(SimulatedNode excluded) {
-    return fleet.fleet.getNodes().stream().filter(node -> !node.equals(excluded)).findFirst().orElseThrow();
+    return fleet.fleet.getNodes().stream()
+        .filter(node -> !node.equals(excluded))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static ClientFrame.Hello createHedgeHello() {
-    return new ClientFrame.Hello("client", "", Position.START, 0, 0, List.of(), "", true, true, 0, true, 2, false);
+    return new ClientFrame.Hello(
+        "client", "", Position.START, 0, 0, List.of(), "", true, true, 0, true, 2, false);
   }
 }

@@ -78,8 +78,12 @@ final class ObjectFleet {
       long seed,
       ClusterConfig cluster,
       ActivationConfig activation,
-      ActorConfig config, ObjectDefinition definition) {
-    this(seed, new CoreConfig(cluster, activation, config, RoutingConfig.createDefault()), definition);
+      ActorConfig config,
+      ObjectDefinition definition) {
+    this(
+        seed,
+        new CoreConfig(cluster, activation, config, RoutingConfig.createDefault()),
+        definition);
   }
 
   ObjectFleet(long seed, CoreConfig config, ObjectDefinition definition) {
@@ -87,7 +91,8 @@ final class ObjectFleet {
     fleet =
         new Fleet(
             world,
-            BucketInvariant.createCheckedStore(world), config,
+            BucketInvariant.createCheckedStore(world),
+            config,
             _ -> Application.of(definition));
     for (int index = 0; index < 3; index++) {
       fleet.addNode("zone-" + index);

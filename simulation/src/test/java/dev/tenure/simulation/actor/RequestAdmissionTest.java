@@ -4,12 +4,12 @@ import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static dev.tenure.simulation.actor.ObjectFleet.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tenure.simulation.fleet.SimulationConfigs;
-import dev.tenure.core.session.routing.RoutingConfig;
 import dev.tenure.core.CoreConfig;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
+import dev.tenure.core.session.routing.RoutingConfig;
 import dev.tenure.simulation.actor.ObjectFleet.Answer;
+import dev.tenure.simulation.fleet.SimulationConfigs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,9 +22,14 @@ final class RequestAdmissionTest {
 
   private static ObjectFleet startFleet(Duration delayTarget) {
     CoreConfig defaults = SimulationConfigs.createDefaultConfig();
- var fleet = new ObjectFleet(
+    var fleet =
+        new ObjectFleet(
             1,
-            new CoreConfig(defaults.cluster(), defaults.activation(), ActorConfig.createDefault(), RoutingConfig.createDefault().withQueueDelayTarget(delayTarget)),
+            new CoreConfig(
+                defaults.cluster(),
+                defaults.activation(),
+                ActorConfig.createDefault(),
+                RoutingConfig.createDefault().withQueueDelayTarget(delayTarget)),
             ObjectDefinition.of("test", ScriptedObject::new));
     fleet.findOwner(FIRST);
     fleet.findOwner(SECOND);

@@ -1,8 +1,5 @@
 package dev.tenure.core.object.actor;
 
-import dev.tenure.core.session.admission.AdmissionController;
-import dev.tenure.core.object.turn.HostWork;
-import dev.tenure.core.session.admission.AdmissionWindow;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.memory.MemoryAccount;
@@ -23,12 +20,15 @@ import dev.tenure.core.object.turn.DeletionWork;
 import dev.tenure.core.object.turn.Effect;
 import dev.tenure.core.object.turn.EpochWork;
 import dev.tenure.core.object.turn.Exchange;
+import dev.tenure.core.object.turn.HostWork;
 import dev.tenure.core.object.turn.HttpWork;
 import dev.tenure.core.object.turn.PinnedSnapshots;
 import dev.tenure.core.object.turn.WakeUpWork;
 import dev.tenure.core.object.turn.Work;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.session.SessionTable;
+import dev.tenure.core.session.admission.AdmissionController;
+import dev.tenure.core.session.admission.AdmissionWindow;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.session.endpoint.ObjectEndpoint;
@@ -78,7 +78,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
   private @Nullable TaskLimiter historyLimiter;
   private @Nullable PinnedSnapshots pinnedSnapshots;
   private @Nullable AdmissionWindow requestWindow;
- private long timedRequestCount;
+  private long timedRequestCount;
   private @Nullable StopReason stopReason;
   private int operationCount;
   private long requestCount;
@@ -485,9 +485,8 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
   /** Times markers instead of requests, so a response that the application defers is no delay. */
   private boolean tryAdmitRequest(Exchange exchange) {
     AdmissionController admission = host.getSessionContext().admission();
- if (requestWindow == null && exchanges.size() > MIN_REQUEST_WINDOW) {
-      requestWindow =
-          admission.createWindow(owned.getId(), MIN_REQUEST_WINDOW);
+    if (requestWindow == null && exchanges.size() > MIN_REQUEST_WINDOW) {
+      requestWindow = admission.createWindow(owned.getId(), MIN_REQUEST_WINDOW);
     }
     AdmissionWindow window = requestWindow;
     if (window == null) {

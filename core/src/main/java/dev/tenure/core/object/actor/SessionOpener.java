@@ -1,10 +1,8 @@
 package dev.tenure.core.object.actor;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import dev.tenure.core.object.turn.HostWork;
-
 import dev.tenure.api.Position;
 import dev.tenure.core.object.turn.Effect;
+import dev.tenure.core.object.turn.HostWork;
 import dev.tenure.core.object.turn.OpenWork;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.session.SavedConnection;
@@ -21,6 +19,7 @@ import dev.tenure.wire.ServerFrame;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -129,8 +128,7 @@ final class SessionOpener {
    * once those have had time to arrive, or when the socket's session ends.
    */
   private static void probePredecessor(Actor actor, Session predecessor, Runnable sendReady) {
-    
-    
+
     var isSent = new AtomicBoolean();
     Runnable sendOnce =
         () -> {

@@ -1,6 +1,5 @@
 package dev.tenure.core.object.model;
 
-
 import dev.tenure.core.session.SessionLimits;
 import dev.tenure.wire.Limits;
 import java.time.Duration;
@@ -27,7 +26,6 @@ public record ActorConfig(
     Duration retryDelay,
     Duration wakeUpScanInterval,
     Duration quarantineDuration,
-    
     int crowdSize) {
   private static final long MIB = 1 << 20;
   private static final int MAX_RETRY_DOUBLINGS = 9;
@@ -48,7 +46,6 @@ public record ActorConfig(
         Duration.ofMillis(500),
         Duration.ofSeconds(5),
         Duration.ofMinutes(10),
-        
         8);
   }
 

@@ -8,7 +8,6 @@ import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.session.output.OutputStage;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides how much of its clients' work one shard accepts. It times a sample of all requests. When
@@ -49,14 +48,12 @@ public final class AdmissionController {
   /** About 256 small writes. A delay with less input than this is not a queue of writes. */
   private static final long MIN_QUEUE_BYTES = 128 << 10;
 
-  
-
   private final Scheduler scheduler;
   private final EventRecorder events;
   private final OutputStage stage;
   private final InputBudget inputBudget;
   private final Duration target;
- private final Duration requestTimeout;
+  private final Duration requestTimeout;
   private final Cluster cluster;
 
   /** A bit for each hash of an object that has started a sample in this period. */
@@ -75,8 +72,9 @@ public final class AdmissionController {
   private boolean isQueueStanding;
 
   /** {@code target} is the delay that requests should have under overload. */
-  public AdmissionController(NodeContext node, OutputStage stage, Duration target, Duration requestTimeout) {
- this.requestTimeout = requestTimeout;
+  public AdmissionController(
+      NodeContext node, OutputStage stage, Duration target, Duration requestTimeout) {
+    this.requestTimeout = requestTimeout;
     scheduler = node.scheduler();
     events = node.events();
     cluster = node.cluster();

@@ -1,13 +1,13 @@
 package dev.tenure.core.session.admission;
 
-import dev.tenure.wire.Limits;
 import dev.tenure.api.ObjectId;
+import dev.tenure.wire.Limits;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the outstanding requests of one source so that their delay stays near a target. It times a few
- * requests in each target interval; see journal/overload.md.
+ * Limits the outstanding requests of one source so that their delay stays near a target. It times a
+ * few requests in each target interval; see journal/overload.md.
  *
  * <p>There is no limit until a queue stands: every sample exceeds the target, and the delay does
  * not fall over two periods in a row. After a pause it jumps once and then falls. From then on each
@@ -21,8 +21,6 @@ public final class AdmissionWindow {
   /** A window that reaches this size no longer limits. */
   public static final int MAX_SIZE = Limits.MAX_UNCONFIRMED_SENDS;
 
-  
-
   private static final int SAMPLES_PER_TARGET = 4;
   private static final int TARGETS_PER_PERIOD = 2;
   private static final int STANDING_PERIOD_COUNT = 2;
@@ -30,8 +28,6 @@ public final class AdmissionWindow {
 
   /** Slack in the first size, and in one that is not filled, for a quiet source during a spike. */
   private static final int SPARE_INCREMENT_COUNT = 3;
-
-  
 
   private static final double FULL_RATIO = 0.75;
   private static final double MIN_STEP_RATIO = 0.5;

@@ -1,10 +1,10 @@
 package dev.tenure.core.session.output;
 
-import org.jspecify.annotations.Nullable;
 import dev.tenure.core.port.Scheduler;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when each producer of one shard's output runs. A send costs far more than the bytes in

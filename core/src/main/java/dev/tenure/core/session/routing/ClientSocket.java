@@ -8,7 +8,7 @@ import dev.tenure.core.session.output.OutputSocket;
  *
  * <p>Thread: the socket's shard.
  */
-public interface ClientSocket  {
+public interface ClientSocket {
   /** Returns the same sending half for each call. */
   OutputSocket getOutput();
 

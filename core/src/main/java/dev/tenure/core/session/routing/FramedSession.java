@@ -1,11 +1,11 @@
 package dev.tenure.core.session.routing;
 
-import dev.tenure.core.session.admission.InputBudget;
-import dev.tenure.core.session.admission.AdmissionWindow;
 import dev.tenure.api.Position;
 import dev.tenure.core.memory.ChargedQueue;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.session.admission.AdmissionWindow;
+import dev.tenure.core.session.admission.InputBudget;
 import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.PlainMessage;
 import dev.tenure.core.session.endpoint.SessionInput;
@@ -15,7 +15,6 @@ import dev.tenure.wire.ClientFrame.Query;
 import dev.tenure.wire.ClientFrame.Send;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
-import dev.tenure.wire.Limits;
 import dev.tenure.wire.Outcome;
 import dev.tenure.wire.ServerFrame;
 import dev.tenure.wire.ServerFrameCodec;
@@ -86,8 +85,6 @@ final class FramedSession extends GatewaySession {
   /** Null until the client is limited, is refused, or meets an overloaded shard. */
   private @Nullable ClientPacer pacer;
 
-  
-
   /** When {@link #lastPosition} last advanced, or the session started. */
   private long lastWriteNanos;
 
@@ -108,8 +105,8 @@ final class FramedSession extends GatewaySession {
     acceptsPresenceDeltas = hello.acceptsPresenceDeltas();
     previousClientId = hello.previousClientId();
     isStandby = hello.isStandby();
- moveTicket = hello.moveTicket();
- socketId = hello.socketId();
+    moveTicket = hello.moveTicket();
+    socketId = hello.socketId();
     mobility = new SocketMobility(context.socketMover, objectId, hello, this::sendGatewayFrame);
     mirrors = new MirrorTracker(hello.mirrors());
     lastPosition = hello.lastPosition();
@@ -127,7 +124,7 @@ final class FramedSession extends GatewaySession {
       case Send send -> handleSend(send);
       case ClientFrame.Ephemeral ephemeral -> {
         announceWindow();
- if (pacer == null || pacer.tryAdmitEphemeral(ephemeral.channel())) {
+        if (pacer == null || pacer.tryAdmitEphemeral(ephemeral.channel())) {
           forwardIfAttached(frame);
         }
       }
@@ -215,8 +212,9 @@ final class FramedSession extends GatewaySession {
     if (sends.isEmpty() && queries.isEmpty()) {
       waitingSinceNanos = context.scheduler.getMonotonicNanos();
     }
-    return context.admission.tryAdmitInput(payload, () -> isStalledOrPipelining() || hasUnchargedCopy(payload));
-}
+    return context.admission.tryAdmitInput(
+        payload, () -> isStalledOrPipelining() || hasUnchargedCopy(payload));
+  }
 
   /** An attachment may copy all held input to a link at once, which cannot refuse it. */
   private boolean hasUnchargedCopy(byte[] payload) {
@@ -330,8 +328,6 @@ final class FramedSession extends GatewaySession {
     mirrors.handleChange(position);
   }
 
-  
-
   private void advancePosition(Position position) {
     if (position.sequence() > lastPosition.sequence()) {
       lastPosition = position;
@@ -386,7 +382,12 @@ final class FramedSession extends GatewaySession {
         resendAgeMillis,
         mirrors.suspendMirrors(),
         isWelcomed ? "" : previousClientId,
-        isStandby && !isWelcomed, false, moveTicket, acceptsErasedReplies, socketId, false);
+        isStandby && !isWelcomed,
+        false,
+        moveTicket,
+        acceptsErasedReplies,
+        socketId,
+        false);
   }
 
   @Override
@@ -410,7 +411,7 @@ final class FramedSession extends GatewaySession {
     if (!sends.isEmpty()) {
       interruptedThrough = Math.max(interruptedThrough, sends.getLast().number());
     }
- if (isFailover && isIdle()) {
+    if (isFailover && isIdle()) {
       long delayNanos = context.random.nextLong(MIN_IDLE_DELAY_NANOS, MAX_IDLE_DELAY_NANOS);
       idleReattachment = context.scheduler.schedule(delayNanos, this::endIdleDelay);
     } else {

@@ -1,11 +1,11 @@
 package dev.tenure.core.session.routing;
 
-import dev.tenure.core.session.admission.AdmissionWindow;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.core.memory.ChargedQueue;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.session.admission.AdmissionWindow;
 import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.ObjectEndpoint;
 import dev.tenure.core.session.endpoint.SessionAttachment;
@@ -94,14 +94,19 @@ abstract sealed class GatewaySession extends RoutedWork
       RoutingContext context, LinkTable links, SessionRequest request, ClientSocket socket) {
     super(context, links, request.objectId(), request.objectKey());
     this.socket = socket;
- window = context.admission.createWindow(objectId, WINDOW_INCREMENT);
+    window = context.admission.createWindow(objectId, WINDOW_INCREMENT);
     connectionId = context.random.nextLong(1, MAX_CONNECTION_ID);
     principal = request.principal();
     path = request.path();
     query = request.query();
     output =
         new SocketOutput(
-            context.output, socket.getOutput(), this, objectId, connectionId, request.hello() == null);
+            context.output,
+            socket.getOutput(),
+            this,
+            objectId,
+            connectionId,
+            request.hello() == null);
   }
 
   /** Returns the Hello for the next attachment, or null for a plain socket. */
@@ -261,8 +266,8 @@ abstract sealed class GatewaySession extends RoutedWork
   final void handleDetached(boolean isFailover) {
     attachment = null;
     upstream = null;
- window.discardSamples();
- output.drain();
+    window.discardSamples();
+    output.drain();
     if (!isClosed) {
       handleOwnerChanged(isFailover);
     }

@@ -1,8 +1,8 @@
 package dev.tenure.core.session.routing;
 
-import dev.tenure.core.session.admission.InputBudget;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.session.admission.InputBudget;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import java.util.HashMap;

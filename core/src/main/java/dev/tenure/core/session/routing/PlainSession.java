@@ -1,8 +1,8 @@
 package dev.tenure.core.session.routing;
 
-import dev.tenure.core.session.admission.InputBudget;
 import dev.tenure.core.memory.ChargedQueue;
 import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.session.admission.InputBudget;
 import dev.tenure.core.session.endpoint.PlainMessage;
 import dev.tenure.core.session.endpoint.SessionInput;
 import dev.tenure.wire.ClientFrame;
@@ -19,7 +19,7 @@ final class PlainSession extends GatewaySession {
 
   private final ChargedQueue<PlainMessage> unacknowledged = createInputQueue(PlainMessage::payload);
   private final Runnable removeFromMover;
- private long acknowledgedCount;
+  private long acknowledgedCount;
 
   /** Null until the client closes before its messages have been forwarded. */
   private @Nullable Cancellable closeTimer;
@@ -58,7 +58,7 @@ final class PlainSession extends GatewaySession {
   void acknowledgePlainMessage() {
     if (!unacknowledged.isEmpty()) {
       window.handleAnswered(++acknowledgedCount);
- unacknowledged.removeFirst();
+      unacknowledged.removeFirst();
     }
   }
 
@@ -101,7 +101,8 @@ final class PlainSession extends GatewaySession {
 
   @Override
   boolean isInputWindowFull() {
-    return unacknowledged.size() >= MAX_UNACKNOWLEDGED_MESSAGES || exceedsWindow(unacknowledged.size())
+    return unacknowledged.size() >= MAX_UNACKNOWLEDGED_MESSAGES
+        || exceedsWindow(unacknowledged.size())
         || (!unacknowledged.isEmpty()
             && context.inputBudget.isUnderPressure(unacknowledged.getLast().payload()));
   }

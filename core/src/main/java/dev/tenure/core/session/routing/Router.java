@@ -1,6 +1,5 @@
 package dev.tenure.core.session.routing;
 
-import dev.tenure.core.session.admission.AdmissionController;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.cluster.ClusterListener;
 import dev.tenure.core.cluster.NodeContext;
@@ -11,6 +10,7 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.ownership.ObjectDirectory;
 import dev.tenure.core.object.ownership.ResidentObject;
 import dev.tenure.core.port.SlicedVisit;
+import dev.tenure.core.session.admission.AdmissionController;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.session.endpoint.ObjectEndpoint;
@@ -62,7 +62,9 @@ public final class Router {
       NodeContext node,
       RoutingConfig config,
       ObjectDirectory<R> directory,
-      OutputStage stage, AdmissionController admission, SocketMover socketMover) {
+      OutputStage stage,
+      AdmissionController admission,
+      SocketMover socketMover) {
     context =
         new RoutingContext(
             node, config, new EndpointDirectory.Local<>(directory), stage, admission, socketMover);

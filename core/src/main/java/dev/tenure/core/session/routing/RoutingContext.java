@@ -1,7 +1,5 @@
 package dev.tenure.core.session.routing;
 
-import dev.tenure.core.session.admission.AdmissionController;
-import dev.tenure.core.session.admission.InputBudget;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.cluster.NodeContext;
@@ -11,6 +9,8 @@ import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.port.EventRecorder;
 import dev.tenure.core.port.Scheduler;
+import dev.tenure.core.session.admission.AdmissionController;
+import dev.tenure.core.session.admission.InputBudget;
 import dev.tenure.core.session.output.DelaySampler;
 import dev.tenure.core.session.output.FeedTable;
 import dev.tenure.core.session.output.OutputContext;
@@ -60,7 +60,9 @@ final class RoutingContext {
       NodeContext node,
       RoutingConfig config,
       EndpointDirectory directory,
-      OutputStage stage, AdmissionController admission, SocketMover socketMover) {
+      OutputStage stage,
+      AdmissionController admission,
+      SocketMover socketMover) {
     this.socketMover = socketMover;
     this.scheduler = node.scheduler();
     this.random = node.random();
@@ -73,8 +75,8 @@ final class RoutingContext {
 
     memory = node.memory();
     this.admission = admission;
- inputBudget = admission.getInputBudget();
- socketMover.setOverloadSignal(() -> admission.getIntervalMillis() > 0);
+    inputBudget = admission.getInputBudget();
+    socketMover.setOverloadSignal(() -> admission.getIntervalMillis() > 0);
     output =
         new OutputContext(
             stage, memory, new DelaySampler(scheduler, events), config.maxBacklogBytes());

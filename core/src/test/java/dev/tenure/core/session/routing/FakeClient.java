@@ -1,10 +1,10 @@
 package dev.tenure.core.session.routing;
 
-import dev.tenure.core.session.output.OutputSocket;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.core.session.endpoint.EncodedFrame;
+import dev.tenure.core.session.output.OutputSocket;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ServerFrame;
 import dev.tenure.wire.ServerFrameCodec;

@@ -2,7 +2,6 @@ package dev.tenure.core.session.routing;
 
 import static dev.tenure.core.session.routing.PartialFakes.createFake;
 
-import dev.tenure.core.session.admission.AdmissionController;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.cluster.ClusterIdentity;
@@ -26,6 +25,7 @@ import dev.tenure.core.peer.Messenger;
 import dev.tenure.core.port.FrameTransport;
 import dev.tenure.core.port.PeerNetwork;
 import dev.tenure.core.port.Scheduler;
+import dev.tenure.core.session.admission.AdmissionController;
 import dev.tenure.core.session.endpoint.ObjectEndpoint;
 import dev.tenure.core.session.output.OutputStage;
 import dev.tenure.wire.ErrorCode;
@@ -81,10 +81,14 @@ final class FakeNode implements ObjectDirectory<FakeNode.Resident> {
             null,
             new MemoryAccount(budget, scheduler));
     var stage = new OutputStage(scheduler);
- router = new Router(
+    router =
+        new Router(
             context,
             config.withPublicUrl("http://" + name),
-            this, stage, new AdmissionController(context, stage, config.queueDelayTarget(), config.requestTimeout()),
+            this,
+            stage,
+            new AdmissionController(
+                context, stage, config.queueDelayTarget(), config.requestTimeout()),
             new SocketMover(context, new SocketCensus(scheduler, member.peer().processId())));
     listener.handleIncarnationStarted(createFake(ReplicatedLog.class, this));
   }

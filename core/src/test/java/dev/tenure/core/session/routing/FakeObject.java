@@ -29,7 +29,7 @@ final class FakeObject implements ObjectEndpoint {
   final List<PlainMessage> plainMessages = new ArrayList<>();
   final List<Invocation> invocations = new ArrayList<>();
   boolean isAnswering = true;
- boolean acknowledgesPlainMessages;
+  boolean acknowledgesPlainMessages;
   byte[] responseBody = new byte[0];
   long feedId = 1;
   long excludedId;

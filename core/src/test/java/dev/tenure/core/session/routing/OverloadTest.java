@@ -51,7 +51,9 @@ final class OverloadTest {
     assertThat(quiet.socket.getFrames(ServerFrame.Retry.class)).isEmpty();
     assertThat(busy.socket.getFrames(ServerFrame.Retry.class)).isEmpty();
     assertThat(busiest.socket.getFrames(ServerFrame.Retry.class)).isEmpty();
- assertThat(busiest.maxLatency.toMillis() < 150).as("the excess waits in the client").isEqualTo(obeysWindow);
+    assertThat(busiest.maxLatency.toMillis() < 150)
+        .as("the excess waits in the client")
+        .isEqualTo(obeysWindow);
     for (PacedClient client : clients) {
       List<Long> numbers = client.socket.getConfirmedNumbers();
       assertThat(numbers).isEqualTo(LongStream.rangeClosed(1, numbers.size()).boxed().toList());

@@ -58,7 +58,9 @@ final class PacedClient {
     } else {
       unconfirmedNanos.add(nowNanos);
     }
-    while (!isPaused && socket.isReading && sentThrough < confirmedThrough + unconfirmedNanos.size()) {
+    while (!isPaused
+        && socket.isReading
+        && sentThrough < confirmedThrough + unconfirmedNanos.size()) {
       socket.session.handleFrame(new ClientFrame.Send(++sentThrough, confirmedThrough, PAYLOAD));
     }
   }

@@ -2,9 +2,9 @@ package dev.tenure.core.session.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tenure.core.session.admission.InputBudget;
 import dev.tenure.api.Position;
 import dev.tenure.core.session.Session;
+import dev.tenure.core.session.admission.InputBudget;
 import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.PlainMessage;
 import dev.tenure.core.session.endpoint.SessionAttachment;
