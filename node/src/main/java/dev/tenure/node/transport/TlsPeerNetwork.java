@@ -37,6 +37,7 @@ public final class TlsPeerNetwork implements PeerNetwork, AutoCloseable {
   private final EventLoopGroup heartbeatThread =
       SocketTransport.createEventLoopGroup("tenure-peer-heartbeat", 1);
   private final List<LoopTransport> transports = new ArrayList<>();
+  private final ClosingOrder closingOrder = new ClosingOrder();
   private final Connections connections = new Connections();
   private volatile @Nullable Receiver receiver;
   private volatile @Nullable PeerConnector connector;
@@ -58,6 +59,13 @@ public final class TlsPeerNetwork implements PeerNetwork, AutoCloseable {
     return SocketTransport.bindServer(
         new ServerBootstrap()
             .group(heartbeatThread)
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel listener) {
+                    closingOrder.prioritizeChannel(listener);
+                  }
+                })
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
@@ -141,6 +149,7 @@ public final class TlsPeerNetwork implements PeerNetwork, AutoCloseable {
     @Override
     public void adoptChannel(Channel channel, Hello hello, Purpose purpose, int loopIndex) {
       if (purpose == Purpose.HEARTBEAT) {
+        closingOrder.prioritizeChannel(channel);
         PeerChannels.addFrameHandler(
             channel,
             (_, _) -> {
