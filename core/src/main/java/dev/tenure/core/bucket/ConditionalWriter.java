@@ -28,6 +28,9 @@ public final class ConditionalWriter {
   /** About the 90th percentile of a small PUT to S3. */
   private static final long HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
 
+  /** Just above the median, so two writes in five are sent twice. */
+  private static final long EARLY_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   private static final int MAX_HEDGED_BYTES = 2 << 20;
 
   private static final int MAX_PROBE_ATTEMPTS = 5;
@@ -40,9 +43,20 @@ public final class ConditionalWriter {
   public record Superseded(Found current) implements Outcome {}
 
   private final BucketClient client;
+  private final long hedgeNanos;
 
   public ConditionalWriter(BucketClient client) {
+    this(client, HEDGE_NANOS);
+  }
+
+  private ConditionalWriter(BucketClient client, long hedgeNanos) {
     this.client = client;
+    this.hedgeNanos = hedgeNanos;
+  }
+
+  /** Returns a writer for the few writes that all objects of a failed node wait for. */
+  public static ConditionalWriter createForRecovery(BucketClient client) {
+    return new ConditionalWriter(client, EARLY_HEDGE_NANOS);
   }
 
   /**
@@ -183,8 +197,8 @@ public final class ConditionalWriter {
   }
 
   private Cancellable start(Write write, Consumer<Outcome> callback) {
-    long hedgeNanos = write.body.length <= MAX_HEDGED_BYTES ? HEDGE_NANOS : BucketClient.NO_HEDGE;
-    return client.run(write.key, hedgeNanos, write, callback);
+    boolean isHedged = write.body.length <= MAX_HEDGED_BYTES;
+    return client.run(write.key, isHedged ? hedgeNanos : BucketClient.NO_HEDGE, write, callback);
   }
 
   private static final class Write implements BucketClient.Attempt<Outcome> {

@@ -145,7 +145,7 @@ public final class LeaseDirectory {
    * {@code next} unless another writer came first or later.
    */
   public Cancellable write(StoredLease current, Lease next, Consumer<StoredLease> callback) {
-    return new ConditionalWriter(context.leaseBucket())
+    return ConditionalWriter.createForRecovery(context.leaseBucket())
         .write(
             Lease.getKey(next.incarnation()),
             current.etag(),

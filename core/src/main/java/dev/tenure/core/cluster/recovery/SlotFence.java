@@ -171,7 +171,7 @@ final class SlotFence implements Cancellable {
       return;
     }
     upload =
-        new ConditionalWriter(context.recoveryBucket())
+        ConditionalWriter.createForRecovery(context.recoveryBucket())
             .write(
                 Segment.getKey(incarnation, segment.slot()),
                 null,
