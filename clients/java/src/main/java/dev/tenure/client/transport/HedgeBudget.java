@@ -13,7 +13,12 @@ import java.util.concurrent.TimeUnit;
  * <p>Thread: any.
  */
 public final class HedgeBudget {
-  static final int MAX_HEDGES_PER_NODE = 16;
+  /**
+   * Above the sessions that write at one time on a busy node. Any others wait for the failover of a
+   * first object, and only then start that of their own.
+   */
+  static final int MAX_HEDGES_PER_NODE = 256;
+
   private static final long FAILOVER_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final Map<URI, Integer> hedgeCounts = new HashMap<>();

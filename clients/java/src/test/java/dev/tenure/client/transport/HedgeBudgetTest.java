@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 /** Sessions with pending writes on a silent node, in virtual time. */
 final class HedgeBudgetTest {
-  private static final int SESSION_COUNT = 200;
+  private static final int SESSION_COUNT = MAX_HEDGES_PER_NODE + 184;
 
   private final EmbeddedChannel loop = new EmbeddedChannel();
   private final List<SessionDriver> drivers = new ArrayList<>();
