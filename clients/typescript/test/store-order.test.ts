@@ -66,13 +66,21 @@ class LifecycleRun {
     await this.#browser.advanceTime(random.drawInteger(random.drawItem([0, 20, 300, 2000]) ?? 0));
   }
 
-  /** Only a client of its own page can send a write that no save accepts. */
-  async openLastClients(): Promise<void> {
-    for (const page of this.#pages) {
+  /**
+   * Opens a client in one page after the other. Each must apply all writes, unless a later page
+   * has an unsaved one: only that page's clients continue its writes, and their successors wait.
+   */
+  async openLastClients(isApplied: (write: Write) => boolean): Promise<void> {
+    for (const [index, page] of this.#pages.entries()) {
       await this.#browser.waitFor(this.#openStore(page));
       this.#createClient(
         this.#unusedStores.findLast((opened) => opened.page === page) as OpenedStore,
       );
+      const isHeldByLaterPage = (write: Write) =>
+        !write.isSaved && !isApplied(write) && this.#pages.indexOf(write.author.page) > index;
+      if (!this.writes.some(isHeldByLaterPage)) {
+        await this.#browser.waitUntil(() => this.writes.every(isApplied));
+      }
     }
   }
 
@@ -162,9 +170,9 @@ test.each([
     }
 
     browser.network.setOnline(true);
-    await (hasQuota ? run.openLastClients() : browser.openTab());
     const findIndex = (write: Write) =>
       browser.object.log.findIndex(({ payload }) => payload === write.payload);
+    await (hasQuota ? run.openLastClients((write) => findIndex(write) >= 0) : browser.openTab());
     await browser.waitUntil(() =>
       run.writes.every((write) => !(write.isSaved || hasQuota) || findIndex(write) >= 0),
     );

@@ -8,6 +8,7 @@ import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.ErasureLimit;
 import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.simulation.port.BucketStore;
@@ -15,10 +16,10 @@ import dev.tenure.simulation.port.Volume;
 import dev.tenure.simulation.port.World;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -33,12 +34,16 @@ public final class Checker {
   private final ExecutionRegistry registry = new ExecutionRegistry();
   private final DurableInvariant durability = new DurableInvariant();
   private final UniquePositionInvariant positions = new UniquePositionInvariant();
+  private final Map<Execution, HandlerStart> handlerStarts = new HashMap<>();
   private final BucketInspector inspector;
   private final NoSilentLossInvariant losses;
   private final RestorableInvariant restorability;
   private final OnceInvariant once;
   private final FaultBudget budget;
   private final List<Invariant> invariants;
+
+  /** The last position that a handler saw, and the bucket's head at that time. */
+  private record HandlerStart(Position position, byte @Nullable [] headBody) {}
 
   public Checker(World world, BucketStore bucket) {
     this.world = world;
@@ -152,6 +157,8 @@ public final class Checker {
       UUID processId) {
     Execution parent = resolveMarker(objectId, entries.get(Execution.MARKER_KEY), position);
     Execution execution = registry.create(parent, command, leases.getNewestLog(processId));
+    byte[] headBody = bucket.findBody(HistoryKeys.getHeadKey(ObjectKey.of(objectId)));
+    handlerStarts.put(execution, new HandlerStart(position, headBody));
     world.trace("handler", () -> execution + " after " + parent.getId() + " in " + processId);
     checkInHandler(
         () -> {
@@ -259,24 +266,29 @@ public final class Checker {
     }
   }
 
-  /** A purge also erases the lost writes on a disk that returns after it (R11). */
+  /**
+   * A purge also erases the lost writes on a disk that returns after it (R11): those before its
+   * time, and those of an epoch before the last write that it has purged, whatever their clock.
+   */
   private boolean isPurged(Execution write) {
     ErasureLimit limit = readHead(write.getObjectId()).erasureLimit();
-    return getRequestedEdits().wasPurged(write.getObjectId())
-        && positions
-            .findPosition(write)
-            .or(() -> inferPosition(write))
-            .filter(
-                position -> limit.isPurged(new WriteRecord.Stamp(position, write.getTimeMillis())))
-            .isPresent();
+    Position position = positions.findPosition(write).orElseGet(() -> inferPosition(write));
+    long requestedMillis = edits.getPurgeMillis(write.getObjectId());
+    boolean precedesPurgedWrite =
+        position.epoch() < limit.purgedPosition().epoch() && edits.wasPurged(write.getObjectId());
+    return (write.getTimeMillis() <= requestedMillis || precedesPurgedWrite)
+        && limit.isPurged(new WriteRecord.Stamp(position, write.getTimeMillis()));
   }
 
-  /** A lower bound, for a write that only a caller saw: the reply to a call has no position. */
-  private Optional<Position> inferPosition(Execution write) {
-    return positions
-        .findPosition(write.getParent())
-        .filter(_ -> Objects.equals(write.getLogId(), write.getParent().getLogId()))
-        .map(parent -> new Position(parent.epoch(), parent.sequence() + 1));
+  /** For a write that only a caller saw: the reply to a call has no position. */
+  private Position inferPosition(Execution write) {
+    HandlerStart start = Objects.requireNonNull(handlerStarts.get(write));
+    long claimedEpoch =
+        start.headBody() == null
+            ? 0
+            : Head.decode(ObjectKey.of(write.getObjectId()), start.headBody()).epoch();
+    return new Position(
+        Math.max(claimedEpoch, start.position().epoch()), start.position().sequence() + 1);
   }
 
   private void checkLostWrite(Execution write, List<Volume> intactVolumes) {

@@ -4,8 +4,10 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** P6 for restores and deletions: each one that reaches a head was requested, and applies once. */
@@ -13,7 +15,7 @@ public final class RequestedEdits {
   private final List<Execution> restoreSources = new ArrayList<>();
   private final List<ObjectId> deletions = new ArrayList<>();
   private final Set<ObjectId> everDeletedIds = new HashSet<>();
-  private final Set<ObjectId> everPurgedIds = new HashSet<>();
+  private final Map<ObjectId, Long> purgeMillisById = new HashMap<>();
 
   RequestedEdits() {}
 
@@ -32,12 +34,17 @@ public final class RequestedEdits {
     return error.hasCode(ErrorCode.OBJECT_DELETED) && everDeletedIds.contains(objectId);
   }
 
-  public void addPurge(ObjectId objectId) {
-    everPurgedIds.add(objectId);
+  public void addPurge(ObjectId objectId, long timeMillis) {
+    purgeMillisById.merge(objectId, timeMillis, Math::max);
   }
 
   public boolean wasPurged(ObjectId objectId) {
-    return everPurgedIds.contains(objectId);
+    return purgeMillisById.containsKey(objectId);
+  }
+
+  /** Returns the latest time through which a purge was requested, or the minimum long. */
+  long getPurgeMillis(ObjectId objectId) {
+    return purgeMillisById.getOrDefault(objectId, Long.MIN_VALUE);
   }
 
   void consumeRestore(Execution source) {

@@ -45,11 +45,10 @@ public final class ObjectEditor {
 
   /** Requests a purge of the history that is older than a few seconds. It is sent once. */
   public void purge(SimulatedNode node, ObjectId objectId) {
-    checker.getRequestedEdits().addPurge(objectId);
     long ageMillis = fleet.getWorld().getRandom().nextLong(3000);
-    var command =
-        new ObjectCommand.Purge(
-            new HistoryPoint.AtTime(node.getLoop(objectId).getWallMillis() - ageMillis));
+    long timeMillis = node.getLoop(objectId).getWallMillis() - ageMillis;
+    checker.getRequestedEdits().addPurge(objectId, timeMillis);
+    var command = new ObjectCommand.Purge(new HistoryPoint.AtTime(timeMillis));
     CoreNode core = node.getCore();
     node.getLoop(objectId)
         .post(

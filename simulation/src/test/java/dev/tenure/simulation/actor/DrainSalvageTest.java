@@ -10,6 +10,7 @@ import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.core.storage.history.ObjectImporter;
 import dev.tenure.core.storage.history.ObjectRepair;
+import dev.tenure.core.storage.history.SalvageBlob;
 import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.Operation;
@@ -34,7 +35,6 @@ class DrainSalvageTest extends DamageFixture {
   void keepsEveryEpochOfALostHead() {
     Position first = writeInNewEpoch("append a 1");
     Position second = writeInNewEpoch("append a 2");
-    waitForWitness();
 
     killOwnerAndDrain(Map.of());
 
@@ -52,7 +52,6 @@ class DrainSalvageTest extends DamageFixture {
     Map<String, byte[]> earlierHead = bucket.copyKeys(HEAD_KEY);
     Position second = writeInNewEpoch("append a 2");
     Position third = writeInNewEpoch("append a 3");
-    waitForWitness();
 
     killOwnerAndDrain(earlierHead);
 
@@ -68,7 +67,6 @@ class DrainSalvageTest extends DamageFixture {
     Map<String, byte[]> earlierHead = writeAndRemoveHead(earlierEpochCount);
     Position first = writeInNewEpoch("append a 1");
     Position second = writeInNewEpoch("append a 2");
-    waitForWitness();
 
     killOwnerAndDrain(earlierHead);
 
@@ -150,7 +148,7 @@ class DrainSalvageTest extends DamageFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void revivesNothingFromBeforeADeletionAndAnImportAtAHigherSequence(boolean hasWitness) {
-    writeInNewEpoch("put secret 1");
+    Position deleted = writeInNewEpoch("put secret 1");
     Position deletion = writeInNewEpoch("delete-object");
     objects.waitUntil("the object is deleted", () -> objects.readHead(FIRST).id() == null);
     var batch =
@@ -167,9 +165,11 @@ class DrainSalvageTest extends DamageFixture {
       assertThat(listSalvagedPositions()).containsExactly(later);
     } else {
       // The gap could as well hold writes on another node.
-      assertThat(listSalvagedPositions()).contains(deletion, later);
+      assertThat(listSalvagedPositions()).containsExactly(deleted, deletion, later);
       checkRefusal();
       checkRepairWithLoss("");
+      checkFailure(new ObjectCommand.ApplySalvage(true, List.of()), "would delete the object");
+      assertThat(objects.get(FIRST, "get").body()).isEmpty();
     }
   }
 
@@ -218,8 +218,7 @@ class DrainSalvageTest extends DamageFixture {
 
     assertThat(listSalvagedPositions()).contains(last).doesNotContain(purged);
     bucket.replaceKeys(HEAD_KEY, intactHead);
-    repairObject(false);
-    checkRepairedState("a=1 b=2");
+    checkCompleteRepair("a=1 b=2");
   }
 
   @Test
@@ -227,7 +226,6 @@ class DrainSalvageTest extends DamageFixture {
     writeInNewEpoch("put secret 1");
     Position purge = writeInNewEpoch("clear;purge");
     writeInNewEpoch("put b 2");
-    waitForWitness();
     killOwnerAndDrain(Map.of());
     // The log lacks the purge's epoch if another node owned the object then.
     var access = new BucketAccess(bucket);
@@ -249,9 +247,11 @@ class DrainSalvageTest extends DamageFixture {
     Position lost = writeInNewEpoch("put secret 1");
     killOwnerAndDrain(Map.of());
     checkRepairWithLoss("");
+    Position repaired = objects.readHead(FIRST).getLastPosition();
 
     checkPurge(new HistoryPoint.AtTime(earlierMillis));
     assertThat(listSalvagedPositions()).containsExactly(lost);
+    assertThat(objects.get(FIRST, "get").position()).as("the last write").isEqualTo(repaired);
 
     checkPurge(ALL_WRITES);
     assertThat(listSalvagedPositions()).isEmpty();
@@ -280,6 +280,7 @@ class DrainSalvageTest extends DamageFixture {
 
     checkFailure(new ObjectCommand.ApplySalvage(false, List.of()), "--force");
     assertThat(presentPosition(later)).isEqualTo(200);
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1");
   }
 
   /** Returns the position of the successor's write, which is stored as another drain would. */
@@ -330,8 +331,8 @@ class DrainSalvageTest extends DamageFixture {
 
   /** Without its witness the name opens as a new one, and only the drain finds the loss. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void keepsTheWritesOfAContinuedObjectUnlessItHasPurgedThem(boolean isPurged) {
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void keepsTheWritesOfAContinuedObjectUnlessItHasPurgedThem(boolean isPurged, boolean isDamaged) {
     Position lost = loseHeadAndOwner();
     deleteKeys(HeadWitness.PREFIX);
     // The name counts as new only while its log cannot be closed.
@@ -343,9 +344,11 @@ class DrainSalvageTest extends DamageFixture {
       checkPurge(ALL_WRITES);
     }
     loseReleasedKeys();
-    // The drain decides without the state.
-    assertThat(listBlobKeys()).isNotEmpty();
-    listBlobKeys().forEach(bucket::corruptBody);
+    if (isDamaged) {
+      // The drain decides without the state.
+      assertThat(listBlobKeys()).isNotEmpty();
+      listBlobKeys().forEach(bucket::corruptBody);
+    }
 
     objects.setUnavailablePrefix(null);
     waitForDrain();
@@ -358,6 +361,26 @@ class DrainSalvageTest extends DamageFixture {
     objects.findOwner(FIRST).kill();
     bucket.replaceKeys(HEAD_KEY, Map.of());
     return lost;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void purgesTheChunksOfALostHead(boolean hasSalvage) {
+    writeInNewEpoch("fill secret 2000000");
+    writeInNewEpoch("clear;put a 1");
+    killOwnerAndDrain(Map.of());
+    if (!hasSalvage) {
+      deleteKeys(SalvageBlob.PREFIX);
+    }
+    List<String> blobKeys = listBlobKeys();
+    assertThat(blobKeys).isNotEmpty();
+    checkRefusal();
+    repairObject(true);
+
+    checkPurge(ALL_WRITES);
+
+    assertThat(listBlobKeys()).doesNotContainAnyElementsOf(blobKeys);
+    assertThat(listSalvagedPositions()).isEmpty();
   }
 
   @Test
@@ -431,7 +454,7 @@ class DrainSalvageTest extends DamageFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, true", "true, true", "true, false"})
+  @CsvSource({"false, true", "true, true", "true, false", "false, false"})
   void keepsATailThatDoesNotContinueARolledBackHead(
       boolean isRequestedBeforeDrain, boolean hasWitness) {
     objects = ObjectFleet.start(ScriptedObject::new);
@@ -457,6 +480,6 @@ class DrainSalvageTest extends DamageFixture {
         .doesNotContain(new Position(last.epoch(), 1));
     assertThat(objects.readLossReports()).isNotEmpty();
     checkRepairWithLoss("");
-    checkAppliedSalvage(true, "a=2");
+    checkAppliedSalvage(false, "a=2");
   }
 }

@@ -8,6 +8,7 @@ import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.ObjectImporter;
+import dev.tenure.core.storage.history.ObjectRepair;
 import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.Operation;
@@ -99,7 +100,7 @@ class LostHeadErasureTest extends DamageFixture {
     var point = new HistoryPoint.AtTime(objects.world.getWallMillis() - 10_000);
     afterPurgeTime.run();
     loseHeadAndRead();
-    repairObject(false);
+    assertThat(repairObject(false).outcome()).isEqualTo(ObjectRepair.Outcome.REPAIRED);
 
     checkCommand(new ObjectCommand.Purge(point));
 

@@ -17,9 +17,10 @@ import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.simulation.port.BucketStore;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +39,7 @@ class PurgeCutTest {
       return switch (words[0]) {
         case "copy" -> context.copyFrom(FIRST).respondWith(_ -> Response.noContent());
         case "count-changes" -> addChangedKeys(Long.parseLong(words[1]), new HashSet<>(), 0);
+        case "list-changes" -> addChangedKeys(Long.parseLong(words[1]), new ArrayList<>(), 0);
         case "count-keys" ->
             context
                 .getHistory()
@@ -56,8 +58,8 @@ class PurgeCutTest {
       };
     }
 
-    /** A key may be listed again where another replay has started. */
-    private Response addChangedKeys(long afterSequence, Set<String> keys, long initialCount) {
+    /** A set ignores a key that is listed again where another replay has started. */
+    private Response addChangedKeys(long afterSequence, Collection<String> keys, long initialCount) {
       return context
           .getHistory()
           .readWrites(afterSequence, 1)
@@ -74,11 +76,7 @@ class PurgeCutTest {
 
   @Test
   void replaysAWholeCopyAfterAPurgeInsideIt() {
-    ObjectFleet objects = ObjectFleet.start(Replaying::new);
-    for (int index = 0; index < KEY_COUNT; index++) {
-      objects.post(FIRST, "fill large-" + index + " 1100000");
-    }
-    objects.post(SECOND, "copy");
+    ObjectFleet objects = copyLargeKeys();
     for (int sequence = 0; sequence <= KEY_COUNT; sequence++) {
       assertThat(objects.get(SECOND, "replay " + sequence).body()).isEqualTo("" + KEY_COUNT);
     }
@@ -99,12 +97,32 @@ class PurgeCutTest {
   }
 
   @Test
-  void replaysFromInsideACopyAfterAChangeOfOwnerAndAnotherReader() {
+  void replaysEachKeyOfACopyOnceAfterAPurgeInsideIt() {
+    ObjectFleet objects = copyLargeKeys();
+    assertThat(objects.get(SECOND, "count-keys 0").body()).isEqualTo("0");
+    assertThat(objects.get(SECOND, "list-changes 0").body()).isEqualTo("" + KEY_COUNT);
+
+    var purge = new ObjectCommand.Purge(new HistoryPoint.AtSequence(2));
+    assertThat(objects.executeCommand(SECOND, purge)).isInstanceOf(ObjectCommand.Done.class);
+
+    long startSequence = objects.readHead(SECOND).manifest().getStart().sequence();
+    int keyCount = Integer.parseInt(objects.get(SECOND, "count-keys " + startSequence).body());
+    assertThat(objects.get(SECOND, "list-changes " + startSequence).body())
+        .isEqualTo("" + (KEY_COUNT - keyCount));
+  }
+
+  private static ObjectFleet copyLargeKeys() {
     ObjectFleet objects = ObjectFleet.start(Replaying::new);
     for (int index = 0; index < KEY_COUNT; index++) {
       objects.post(FIRST, "fill large-" + index + " 1100000");
     }
     objects.post(SECOND, "copy");
+    return objects;
+  }
+
+  @Test
+  void replaysFromInsideACopyAfterAChangeOfOwnerAndAnotherReader() {
+    ObjectFleet objects = copyLargeKeys();
     assertThat(objects.get(SECOND, "count-keys 2").body()).isEqualTo("0");
 
     objects.restartOwner(SECOND);
