@@ -107,7 +107,8 @@ The earlier head passed as intact. It was the retention's bug again, which the s
 | A load falls back to the permanent snapshot | No repair, but backup, export, `verify` and `collect` would each need the fallback. |
 | The revision of the last head that dropped blobs, stored before they are deleted | Chosen. It replaces the start of the history, and the collector stores it for all callers. The model now also rolls a head back while the witness lacks a retention. |
 
-A superseded snapshot now stays for two more round trips, and until `collect` if its owner crashes in between. `repair` restores such an object without a loss.
+A superseded snapshot now stays for two more round trips, and until `collect` if its owner crashes in between, or a successor's witness is first. The first version lacked that last condition.
+Writing `collection.pml` showed that a paused owner then deletes the snapshot of a rolled-back head that was taken over. `repair` restores such an object without a loss.
 
 **A shutdown that does not end.** A disk returned with salvage for an object of an uncommitted import, and `SalvageDelivery` retried without a bound.
 Skipping staged heads would fix that case alone, and would give up the delivery to an import that is resumed. A node that shuts down now ends any

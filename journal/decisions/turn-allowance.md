@@ -36,7 +36,8 @@ The test's result therefore depended on one random delay. The checks now go on u
 for the allowance at that write, and blocks. Unlike the attempt that was undone, this is bounded, and occurs only for the bytes that an allowance covers. Refusing such a turn before it starts was rejected:
 it does not help a handler that blocks, and refuses the many handlers that need no memory.
 
-**After that wait.** It needs its timeout, because the allowance's holder may wait for the thread. So continuations can still be dropped, and each one is now counted, logged and alerted on.
+**After that wait.** Without its timeout, blocked handlers would hold their threads for as long as the allowance's holder waits, as for a commit in an outage.
+So continuations can still be dropped, which stays a known issue. Each one is now counted, logged and alerted on.
 
 | Rejected | Why |
 |---|---|

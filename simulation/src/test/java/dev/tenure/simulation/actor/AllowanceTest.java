@@ -13,6 +13,7 @@ import dev.tenure.api.Response;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.simulation.port.SimulatedProcess;
+import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -150,9 +151,11 @@ class AllowanceTest {
   }
 
   @Test
-  void reportsTheContinuationOfAHandlerThatWaitsOver10SecondsForItsAllowance() {
-    assertThat(countAfterBlockedWrite(Duration.ofSeconds(12))).isEqualTo("1");
-    assertThat(fleet.getEventCount("continuation_dropped")).isOne();
+  @ExpectedFailure(message = "the count of the instance with the continuation")
+  void keepsTheContinuationsOfAHandlerThatWaitsOver10SecondsForItsAllowance() {
+    assertThat(countAfterBlockedWrite(Duration.ofSeconds(12)))
+        .as("the count of the instance with the continuation")
+        .isEqualTo("2");
   }
 
   @Test

@@ -389,6 +389,29 @@ class HeadWitnessTest extends DamageFixture {
         () -> supersededKeys.stream().noneMatch(listBlobKeys()::contains));
   }
 
+  @Test
+  void keepsASupersededSnapshotWhoseHeadASuccessorHasClaimed() {
+    checkpointUntilSnapshotIsDue();
+    Map<String, byte[]> earlierHead = bucket.copyKeys(HEAD_KEY);
+    List<String> supersededKeys = listSnapshotKeys();
+    SimulatedNode owner = objects.findOwner(FIRST);
+    owner.getBucketFaults().conflictingPrefix = HeadWitness.PREFIX;
+    waitForRelease();
+    Runnable resume = owner.suspend(true);
+    bucket.replaceKeys(HEAD_KEY, earlierHead);
+    SimulatedNode other =
+        objects.fleet.getNodes().stream().filter(node -> node != owner).findFirst().orElseThrow();
+    var answers = objects.submit(other, FIRST, "GET", "get", null, null);
+    objects.waitUntil("the object is taken over", () -> !answers.isEmpty());
+    assertThat(answers.getFirst().body()).isEqualTo("a=1 p=0");
+
+    owner.getBucketFaults().clear();
+    resume.run();
+    objects.runFor(Duration.ofSeconds(10));
+
+    assertThat(listBlobKeys()).containsAll(supersededKeys);
+  }
+
   /** Writes until the next head will replace a temporary snapshot, and add no write. */
   private void checkpointUntilSnapshotIsDue() {
     for (int count = 0; count < 50; count++) {

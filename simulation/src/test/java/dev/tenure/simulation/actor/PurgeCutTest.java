@@ -59,7 +59,8 @@ class PurgeCutTest {
     }
 
     /** A set ignores a key that is listed again where another replay has started. */
-    private Response addChangedKeys(long afterSequence, Collection<String> keys, long initialCount) {
+    private Response addChangedKeys(
+        long afterSequence, Collection<String> keys, long initialCount) {
       return context
           .getHistory()
           .readWrites(afterSequence, 1)

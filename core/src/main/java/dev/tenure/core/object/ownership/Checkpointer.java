@@ -248,7 +248,8 @@ final class Checkpointer {
     }
   }
 
-  private void storeWitness(HeadWitness witness, Runnable onStored) {
+  /** Skips {@code onLatest} if a successor's witness was first: it may have claimed a rollback. */
+  private void storeWitness(HeadWitness witness, Runnable onLatest) {
     Runnable releaseFloor = ownership.holdFloor(getFirstRequiredOffset());
     unwitnessedOffset = NO_OFFSET;
     ownership
@@ -257,8 +258,10 @@ final class Checkpointer {
         .recordWitness(
             objectKey,
             witness,
-            () -> {
-              onStored.run();
+            isLatestEpoch -> {
+              if (isLatestEpoch) {
+                onLatest.run();
+              }
               releaseFloor.run();
             });
   }

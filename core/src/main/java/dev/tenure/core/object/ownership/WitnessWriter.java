@@ -43,13 +43,14 @@ public final class WitnessWriter {
 
   /** A log may give up the records of {@code head} only after {@code onStored} (R18). */
   public void recordHead(ObjectKey objectKey, Head head, Runnable onStored) {
-    recordWitness(objectKey, HeadWitness.of(head), onStored);
+    recordWitness(objectKey, HeadWitness.of(head), _ -> onStored.run());
   }
 
-  void recordWitness(ObjectKey objectKey, HeadWitness witness, Runnable onStored) {
+  /** {@code callback} gets false if the bucket's witness has a later epoch. */
+  void recordWitness(ObjectKey objectKey, HeadWitness witness, Consumer<Boolean> callback) {
     QueuedWitness queued = queuedWitnesses.get(objectKey);
     Pending<Boolean> isStored = queued == null ? new Pending<>() : queued.isStored();
-    isStored.await(_ -> onStored.run());
+    isStored.await(callback);
     HeadWitness merged = queued == null ? witness : witness.mergeWith(queued.witness());
     queuedWitnesses.put(objectKey, new QueuedWitness(merged, isStored));
     if (queued != null) {
@@ -61,9 +62,9 @@ public final class WitnessWriter {
             storeWitness(
                 objectKey,
                 Objects.requireNonNull(queuedWitnesses.remove(objectKey)).witness(),
-                () -> {
+                isLatestEpoch -> {
                   pendingWrites.remove(objectKey, isStored);
-                  isStored.complete(true);
+                  isStored.complete(isLatestEpoch);
                   onEnded.run();
                 }));
   }
@@ -118,7 +119,7 @@ public final class WitnessWriter {
 
   /** Tells the commands that no member runs the damaged object of {@code witness}. */
   void recordOwnerless(ObjectKey objectKey, ObjectId id, HeadWitness witness, Runnable onStored) {
-    storeWitness(objectKey, witness.markOwnerless(id), onStored);
+    storeWitness(objectKey, witness.markOwnerless(id), _ -> onStored.run());
   }
 
   /** Makes a head count as damaged if it lacks the committed write at {@code position}. */
@@ -127,11 +128,12 @@ public final class WitnessWriter {
     HeadWitness.read(
         node.backgroundBucket(),
         objectKey,
-        witness -> storeWitness(objectKey, witness.extendTo(position, writer), onStored));
+        witness ->
+            storeWitness(objectKey, witness.extendTo(position, writer), _ -> onStored.run()));
   }
 
-  private void storeWitness(ObjectKey objectKey, HeadWitness witness, Runnable onStored) {
-    witness.store(node.backgroundBucket(), objectKey, node.enabledFormat().getVersion(), onStored);
+  private void storeWitness(ObjectKey objectKey, HeadWitness witness, Consumer<Boolean> callback) {
+    witness.store(node.backgroundBucket(), objectKey, node.enabledFormat().getVersion(), callback);
   }
 
   public boolean isBusy() {

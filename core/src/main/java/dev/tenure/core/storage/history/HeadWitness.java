@@ -255,8 +255,14 @@ public record HeadWitness(
    * @param enabledFormat the highest format that the caller knows to be enabled
    */
   public void store(BucketClient bucket, ObjectKey objectKey, int enabledFormat, Runnable onDone) {
+    store(bucket, objectKey, enabledFormat, _ -> onDone.run());
+  }
+
+  /** {@code callback} gets false if the bucket's witness has a later epoch. */
+  public void store(
+      BucketClient bucket, ObjectKey objectKey, int enabledFormat, Consumer<Boolean> callback) {
     String key = PREFIX + objectKey;
-    bucket.get(key, found -> replace(bucket, key, enabledFormat, found, null, _ -> onDone.run()));
+    bucket.get(key, found -> replace(bucket, key, enabledFormat, found, null, callback));
   }
 
   /**
@@ -316,7 +322,7 @@ public record HeadWitness(
       merged = merged.toBaselineFormat();
     }
     if (merged.equals(stored)) {
-      callback.accept(true);
+      callback.accept(stored.epoch <= epoch);
       return;
     }
     new ConditionalWriter(bucket)
@@ -329,7 +335,7 @@ public record HeadWitness(
               if (outcome instanceof ConditionalWriter.Superseded(Bucket.Found current)) {
                 replace(bucket, key, enabledFormat, Optional.of(current), checkedHead, callback);
               } else {
-                callback.accept(true);
+                callback.accept(stored.epoch <= epoch);
               }
             });
   }

@@ -1,0 +1,49 @@
+/*
+ * An owner whose heads each supersede a snapshot, while the bucket rolls the head back once (R18).
+ * Run it with bin/model-check.
+ *
+ * Head N reaches only snapshot N, and no head adds a write. The rollback and the claim may come at any
+ * time, because the owner may be paused. A revision stands for its ETag.
+ */
+#define MAX_REVISION 3
+
+/* Each value of MUTATION breaks one rule, and must make an assertion fail. */
+#define DELETE_BEFORE_WITNESS 1 /* deletes a superseded snapshot as soon as the head is stored */
+#define IGNORES_REVISION 2      /* starts a claim of a head below the witness's revision */
+#define IGNORES_SUCCESSOR 3     /* deletes although the witness has a later epoch */
+#define MUTATED(name) (MUTATION == name)
+#ifndef MUTATION
+#define MUTATION 0
+#endif
+
+byte headRevision, writtenRevision, minRevision, deletableCount, deletedCount;
+bool isClaimed, isClaimWitnessed;
+
+active proctype Owner() {
+  do
+  :: d_step { !isClaimed && writtenRevision < MAX_REVISION -> writtenRevision++; headRevision = writtenRevision }
+  :: d_step {
+       !isClaimWitnessed || MUTATED(IGNORES_SUCCESSOR) ->
+       minRevision = writtenRevision; deletableCount = writtenRevision
+     }
+  :: d_step {
+       deletedCount < (MUTATED(DELETE_BEFORE_WITNESS) -> writtenRevision : deletableCount) -> deletedCount++
+     }
+  od
+}
+
+active proctype Fault() {
+  if
+  :: d_step { !isClaimed && headRevision > 0 -> headRevision-- }
+  :: d_step { !isClaimed && headRevision > 1 -> headRevision = 0 }
+  fi
+}
+
+active proctype Claimant() {
+  isClaimed = true;
+  d_step { headRevision >= minRevision || MUTATED(IGNORES_REVISION) -> isClaimWitnessed = true }
+#ifdef WITNESS
+  assert(headRevision == writtenRevision || deletedCount == 0);
+#endif
+  assert(headRevision >= deletedCount) /* P5 */
+}
