@@ -46,7 +46,7 @@ class SlowFollowerScenarioTest {
   @Test
   void commitsSendNoSeparateMarkOnceTheThirdDiskIsFastAgain() {
     thirdDisk.maxLatencyMillis = SLOW_LATENCY_MILLIS;
-    assertThat(countAppendsPerWrite()).isEqualTo(4);
+    assertThat(countAppendsPerWrite()).as("entries, offer and mark").isEqualTo(6);
 
     thirdDisk.maxLatencyMillis = FAST_LATENCY_MILLIS;
 

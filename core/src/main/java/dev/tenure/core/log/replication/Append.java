@@ -13,6 +13,8 @@ import dev.tenure.wire.ByteWriter;
  * @param barrier the id of the last read barrier that the owner has started
  * @param syncsCommitMark asks to sync {@code commitMark} even without entries. It is set only for a
  *     follower that reports its synced mark.
+ * @param offeredMark if positive, the owner's disk has synced this end, so the follower may mark as
+ *     much of it as its own disk has synced
  */
 record Append(
     IncarnationId incarnation,
@@ -22,14 +24,15 @@ record Append(
     LogPoint uploaded,
     long barrier,
     EntryRun run,
-    boolean syncsCommitMark) {
+    boolean syncsCommitMark,
+    long offeredMark) {
 
   void write(ByteWriter writer) {
     writer.writeUuid(incarnation.value()).writeVarint(openCopyId);
     uploaded.write(writer.writeVarint(commitMark).writeVarint(floorOffset));
     run.write(writer.writeVarint(barrier));
-    if (syncsCommitMark) {
-      writer.writeBoolean(true);
+    if (syncsCommitMark || offeredMark > 0) {
+      writer.writeBoolean(syncsCommitMark).writeVarint(offeredMark);
     }
   }
 
@@ -42,6 +45,7 @@ record Append(
         LogPoint.read(reader),
         reader.readVarint(),
         EntryRun.read(reader),
-        reader.hasRemaining() && reader.readBoolean());
+        reader.hasRemaining() && reader.readBoolean(),
+        reader.hasRemaining() ? reader.readVarint() : 0);
   }
 }

@@ -30,6 +30,7 @@ final class Ensemble {
   private List<RemoteReplica> remotes = List.of();
   private Phase phase = Phase.STABLE;
   private boolean requiresTwoZones;
+  private long offeredMark;
 
   void setRequiresTwoZones(boolean isRequired) {
     requiresTwoZones = isRequired;
@@ -83,6 +84,18 @@ final class Ensemble {
   boolean isOnThreeDisks(long endOffset) {
     return current.size() == Lease.MAX_COPY_COUNT
         && current.stream().allMatch(copy -> copy.getSyncedEnd() >= endOffset);
+  }
+
+  /** Tells the current followers how far the owner's disk has synced, if that disk counts (R1). */
+  void offerCommitMark() {
+    if (!isJoint() && !current.isEmpty() && current.getFirst() instanceof Replica.Local local) {
+      offeredMark = local.getSyncedEnd();
+      for (Replica replica : current) {
+        if (replica instanceof RemoteReplica remote) {
+          remote.offerCommitMark(offeredMark);
+        }
+      }
+    }
   }
 
   long getQuorumBarrier() {
@@ -141,7 +154,7 @@ final class Ensemble {
 
   /** A commit mark beyond what a recovery of the target finds would declare a false loss. */
   private boolean hasTargetReached(long committedEnd, long commitMark, long uploadedEnd) {
-    return Math.max(uploadedEnd, getQuorumEnd(target)) >= commitMark
+    return Math.max(uploadedEnd, getQuorumEnd(target)) >= Math.max(commitMark, offeredMark)
         && Math.max(uploadedEnd, computeProvenEnd(target)) >= committedEnd;
   }
 

@@ -26,6 +26,7 @@ public final class Follower {
     final LogCopy copy;
     long barrier;
     long requestedCommitMark;
+    long offeredMark;
     long lastAppendNanos;
 
     FollowedLog(Peer owner, LogCopy copy) {
@@ -118,8 +119,9 @@ public final class Follower {
     }
     if (append.syncsCommitMark()) {
       log.requestedCommitMark = log.copy.getCommitMark();
-      syncRequestedCommitMark(log);
     }
+    log.offeredMark = Math.max(log.offeredMark, append.offeredMark());
+    syncRequestedCommitMark(log);
     boolean hasNewBarrier = append.barrier() > log.barrier;
     log.barrier = Math.max(log.barrier, append.barrier());
     if (hasGap || hasNewBarrier || !grew) {
@@ -128,7 +130,9 @@ public final class Follower {
   }
 
   private void syncRequestedCommitMark(FollowedLog log) {
-    if (log.requestedCommitMark > log.copy.getSyncedCommitMark()) {
+    long sharedEnd = Math.min(log.offeredMark, log.copy.getSyncedEnd());
+    log.copy.advanceCommitMark(sharedEnd);
+    if (Math.max(log.requestedCommitMark, sharedEnd) > log.copy.getSyncedCommitMark()) {
       copies.syncCopy(log.copy);
     }
   }

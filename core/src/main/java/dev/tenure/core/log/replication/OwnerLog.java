@@ -423,6 +423,9 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
     if (provenEnd < commitMark) {
       planCommitMarkSync(commitMark);
     }
+    if (wasThirdDiskLate) {
+      ensemble.offerCommitMark();
+    }
     if (requestedCommitMark > localCopy.getSyncedCommitMark()) {
       copies.syncCopy(localCopy);
     }
@@ -504,7 +507,8 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
                 uploader.getUploaded(),
                 startedBarrier,
                 run,
-                run.entries().isEmpty() && remote.needsCommitMarkSync());
+                run.entries().isEmpty() && remote.needsCommitMarkSync(),
+                remote.getOfferedMark());
         if (frame == null || !append.equals(previous)) {
           previous = append;
           append.write(message);

@@ -50,6 +50,7 @@ final class RemoteReplica implements Replica {
   private long syncedEnd;
   private long syncedCommitMark = AppendAck.UNREPORTED_COMMIT_MARK;
   private long requestedCommitMark;
+  private long offeredMark;
 
   /** The highest commit mark that was sent with entries, which take it to the disk. */
   private long sentCommitMark;
@@ -111,6 +112,16 @@ final class RemoteReplica implements Replica {
     probeDue |=
         commitMark > Math.max(requestedCommitMark, Math.max(sentCommitMark, syncedCommitMark));
     requestedCommitMark = commitMark;
+  }
+
+  /** A request still follows, because a follower of the previous release ignores an offer. */
+  void offerCommitMark(long ownerSyncedEnd) {
+    probeDue |= ownerSyncedEnd > Math.max(offeredMark, Math.max(sentCommitMark, syncedCommitMark));
+    offeredMark = ownerSyncedEnd;
+  }
+
+  long getOfferedMark() {
+    return offeredMark;
   }
 
   boolean needsCommitMarkSync() {
