@@ -3,6 +3,7 @@ package dev.tenure.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.simulation.check.Command;
 import dev.tenure.simulation.check.Observation;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.Volume;
@@ -53,6 +54,9 @@ class DiskDamageScenarioTest {
   @Test
   void returningDiskDeclaresAndSalvagesItsLastWriteAfterARollback() {
     Map<String, byte[]> backup = journal.copyFiles();
+    Volume ownerJournal = owner.getDirectory().getJournal();
+    // A confirmation that did not wait for the owner's mark would precede that sync.
+    ownerJournal.maxLatencyMillis = 90;
     Observation write = writeToTwoDisksOnly();
     cluster.getNodes().forEach(SimulatedNode::losePower);
     journal.replaceFiles(backup);
@@ -60,7 +64,6 @@ class DiskDamageScenarioTest {
 
     startFollowers();
     cluster.waitUntil("all logs are closed", () -> cluster.getEventCount("log_closed") == 3);
-    Volume ownerJournal = owner.getDirectory().getJournal();
     assertThat(cluster.getChecker().holdsUnsalvagedWrite(ownerJournal)).isTrue();
     owner.start();
     cluster.checkFinalState();
@@ -68,6 +71,30 @@ class DiskDamageScenarioTest {
     assertThat(cluster.getChecker().holdsUnsalvagedWrite(ownerJournal)).isFalse();
     assertThat(cluster.getFleet().getBucket().listKeys("losses/")).isNotEmpty();
     assertThat(cluster.read(OBJECT_ID).execution()).isEqualTo(write.execution());
+  }
+
+  @Test
+  void writeThatOnlyOneFollowerSyncedDeclaresNoLoss() {
+    writeToTwoDisksOnly();
+    cluster.runFor(Duration.ofMillis(10));
+    Volume ownerJournal = owner.getDirectory().getJournal();
+    ownerJournal.maxLatencyMillis = 60_000;
+    Map<String, byte[]> syncedFiles = ownerJournal.copyFiles();
+    cluster.createHttpClient(OBJECT_ID, owner).writeOnce(Command.Kind.WRITE, 0);
+    cluster.runFor(Duration.ofMillis(50));
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    ownerJournal.clearFaults();
+    ownerJournal.replaceFiles(syncedFiles);
+
+    cluster.endBucketOutage();
+    owner.start();
+    laggingFollower.start();
+    cluster.waitUntil("all logs are closed", () -> cluster.getEventCount("log_closed") == 3);
+    follower.start();
+    cluster.runFor(Duration.ofMinutes(1));
+
+    assertThat(cluster.getFleet().getBucket().listKeys("losses/")).as("loss records").isEmpty();
+    cluster.checkFinalState();
   }
 
   @Test

@@ -193,6 +193,13 @@ class RuleMutationTest {
             "P4:",
             new Patch("log.replication.OwnerLog", "Math.min(commitMark, provenEnd)", "commitMark")),
         new Mutation(
+            "R1: the owner offers a mark that its disk has not reached",
+            DiskDamageScenarioTest.class,
+            "writeThatOnlyOneFollowerSyncedDeclaresNoLoss",
+            "P4: loss declared within the fault budget",
+            new Patch(
+                "log.replication.Ensemble", "local.getSyncedEnd()", "local.copy().getEndOffset()")),
+        new Mutation(
             "R9: the drain deletes the fence",
             suite,
             "fenceStopsAnOwnerThatReturnsAfterItsLogIsDrained",

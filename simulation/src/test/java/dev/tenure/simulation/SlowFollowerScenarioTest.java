@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.port.FrameFaults;
 import dev.tenure.simulation.port.Volume;
 import dev.tenure.simulation.workload.Ledger;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -44,6 +46,18 @@ class SlowFollowerScenarioTest {
   }
 
   @Test
+  void commitsTakeOneRoundTripBesideAFollowerThatIsSlightlyFurther() {
+    List<SimulatedNode> followers = cluster.getFollowers(owner);
+    followers.forEach(follower -> delayFrames(follower, Duration.ofMillis(2)));
+    Duration baseline = measureMedianWrite();
+
+    delayFrames(followers.getLast(), Duration.ofNanos(2_600_000));
+
+    assertThat(measureMedianWrite().minus(baseline)).isLessThan(Duration.ofNanos(500_000));
+    cluster.checkFinalState();
+  }
+
+  @Test
   void commitsSendNoSeparateMarkOnceTheThirdDiskIsFastAgain() {
     thirdDisk.maxLatencyMillis = SLOW_LATENCY_MILLIS;
     assertThat(countAppendsPerWrite()).as("entries, offer and mark").isEqualTo(6);
@@ -51,6 +65,12 @@ class SlowFollowerScenarioTest {
     thirdDisk.maxLatencyMillis = FAST_LATENCY_MILLIS;
 
     assertThat(countAppendsPerWrite()).isEqualTo(2);
+  }
+
+  private void delayFrames(SimulatedNode node, Duration oneWayDelay) {
+    var faults = new FrameFaults();
+    faults.delayNanos = oneWayDelay.toNanos();
+    cluster.getFleet().getNetwork().setFrameFaults(node.getIndex(), faults);
   }
 
   private long countAppendsPerWrite() {

@@ -17,6 +17,9 @@ public final class FrameFaults {
   /** The probability that a packet is lost, and is sent again with TCP's backoff. */
   public double packetLossRate;
 
+  /** Added to the latency of each frame. */
+  public long delayNanos;
+
   boolean isBlocked(Lane lane, byte[] frame) {
     return lane == blockedLane || frame.length > maxFrameBytes;
   }

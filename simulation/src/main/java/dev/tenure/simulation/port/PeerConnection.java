@@ -49,7 +49,7 @@ final class PeerConnection {
   void send(byte[] frame) {
     long arrivalNanos = world.getNowNanos() + network.drawLatencyNanos();
     for (FrameFaults faults : network.listFrameFaults(source, target)) {
-      arrivalNanos += faults.drawRetransmissionNanos(world, frame);
+      arrivalNanos += faults.delayNanos + faults.drawRetransmissionNanos(world, frame);
     }
     frames.add(new InFlightFrame(frame, arrivalNanos));
     scheduleDelivery();

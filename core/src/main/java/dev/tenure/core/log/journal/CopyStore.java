@@ -131,6 +131,11 @@ public final class CopyStore {
     return unprovenCopies.containsCopy(copy);
   }
 
+  /** Returns the moving average of the time from a journal write's start to its callback. */
+  public long getMeanSyncNanos() {
+    return journal.getMeanSyncNanos();
+  }
+
   public boolean isDiskFailing() {
     return journal.isFailing();
   }

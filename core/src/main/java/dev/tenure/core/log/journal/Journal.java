@@ -35,6 +35,7 @@ final class Journal {
   private static final int MAX_WRITE_BYTES = 3_900_000;
 
   private static final int MIN_RESERVED_WRITE_BYTES = 1 << 20;
+  private static final int SYNC_SMOOTHING_FACTOR = 16;
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private record CopyItem(LogCopy copy, Item item, boolean relocated) {}
@@ -61,6 +62,7 @@ final class Journal {
   private @Nullable Relocation relocation;
   private String currentName = "";
   private long currentSinceNanos;
+  private long meanSyncNanos;
   private int payloadPosition;
   private boolean hasCurrentEntries;
   private boolean writeDeferred;
@@ -94,6 +96,10 @@ final class Journal {
       writeDeferred = true;
       context.scheduler().defer(deferredWrite);
     }
+  }
+
+  long getMeanSyncNanos() {
+    return meanSyncNanos;
   }
 
   boolean isFailing() {
@@ -253,6 +259,7 @@ final class Journal {
     JournalFormat.writeFrame(buffer, file.getSalt(), items);
     JournalSectors.encodeBlocks(buffer, offset, blocks);
     writing = true;
+    long startNanos = context.getNowNanos();
     disk.writeAndSync(
         currentName,
         offset,
@@ -265,6 +272,8 @@ final class Journal {
             retireCurrentFile();
             handleFailure(failure);
           } else {
+            long syncNanos = context.getNowNanos() - startNanos;
+            meanSyncNanos += (syncNanos - meanSyncNanos) / SYNC_SMOOTHING_FACTOR;
             var range = new Extent.FileRange(file, payloadPosition, blockPosition + buffer.size());
             payloadPosition = range.endIndex();
             completeWrite(range, copyItems);

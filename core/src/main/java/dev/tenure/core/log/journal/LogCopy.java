@@ -136,7 +136,7 @@ public final class LogCopy {
     return syncedCommitMark;
   }
 
-  /** Returns the highest end that the owner has reported to be on two disks or in the bucket. */
+  /** Returns the highest end that this node knows to be on two disks or in the bucket. */
   public long getCommitMark() {
     return commitMark;
   }

@@ -38,8 +38,10 @@ import org.slf4j.LoggerFactory;
 public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(OwnerLog.class);
 
-  /** How long a commit waits for the third disk, before it syncs the commit mark on two. */
-  private static final long THIRD_DISK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  /** A commit waits for the third disk for two syncs, within these bounds, and then marks two. */
+  private static final long MIN_THIRD_DISK_TIMEOUT_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
+
+  private static final long MAX_THIRD_DISK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   public interface Listener {
     void handleLeaseCreated();
@@ -455,9 +457,12 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
   private void planCommitMarkSync(long commitMark) {
     if (!isTimingThirdDisk && commitMark > requestedCommitMark) {
       isTimingThirdDisk = true;
-      context
-          .scheduler()
-          .schedule(THIRD_DISK_TIMEOUT_NANOS, () -> handleThirdDiskTimeout(commitMark));
+      long timeoutNanos =
+          Math.clamp(
+              2 * copies.getMeanSyncNanos(),
+              MIN_THIRD_DISK_TIMEOUT_NANOS,
+              MAX_THIRD_DISK_TIMEOUT_NANOS);
+      context.scheduler().schedule(timeoutNanos, () -> handleThirdDiskTimeout(commitMark));
     }
     if (wasThirdDiskLate) {
       requestCommitMarkSync(commitMark);
