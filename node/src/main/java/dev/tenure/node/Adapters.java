@@ -82,9 +82,6 @@ record Adapters(
         new FileDisk(
             directory.getJournalPath(), config.getSyncMode(), loop, metrics::recordSyncLatency);
     journalDisk.enableCopyDetection();
-    if (!loops.shards().contains(loop)) {
-      journalDisk.enableInlineSyncs(loop::submitBlockingCall);
-    }
     var imageDisk = new FileDisk(directory.getImagePath(), SyncMode.BUFFERED, loop, _ -> {});
     var network = new TlsPeerNetwork(loops.listByAddress(), certificate.join());
     var shards = new ArrayList<ShardPorts>();

@@ -14,7 +14,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -37,27 +36,18 @@ public final class FileDisk implements Disk, AutoCloseable {
   private static final Done DONE = new Done();
   private static final int MAX_PENDING_CLOSES = 32;
 
-  /** A slower disk would delay the loop by more than the two wake-ups that an inline sync saves. */
-  private static final long MAX_INLINE_SYNC_NANOS = TimeUnit.MICROSECONDS.toNanos(600);
-
-  private static final int MAX_INLINE_BYTES = 256 << 10;
-  private static final int SYNC_SMOOTHING_FACTOR = 16;
-
   private final Path directory;
   private final SyncMode syncMode;
   private final Executor loop;
   private final LongConsumer syncNanosRecorder;
   private final BlockWriter blockWriter;
-  private final OrderedExecutor orderedThread;
+  private final ExecutorService orderedThread;
   private final ExecutorService allocationThread;
   private final ExecutorService readThread;
   private final AtomicInteger pendingCloseCount = new AtomicInteger();
 
-  private @Nullable Consumer<Runnable> inlineRunner;
-
   private @Nullable OriginMarker copiedMarker;
 
-  private volatile long meanSyncNanos;
   private volatile long freeBytes = Long.MAX_VALUE;
 
   private interface FileAction {
@@ -84,8 +74,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     this.syncMode = selectSyncMode(directory, syncMode);
     blockWriter = new BlockWriter(this.syncMode);
     orderedThread =
-        new OrderedExecutor(
-            createThread(ThreadClass.LATENCY_CRITICAL, "tenure-disk-" + directory.getFileName()));
+        createThread(ThreadClass.LATENCY_CRITICAL, "tenure-disk-" + directory.getFileName());
     allocationThread =
         createThread(ThreadClass.BACKGROUND, "tenure-allocate-" + directory.getFileName());
     readThread = createThread(ThreadClass.BACKGROUND, "tenure-read-" + directory.getFileName());
@@ -100,13 +89,6 @@ public final class FileDisk implements Disk, AutoCloseable {
     orderedThread = source.orderedThread;
     allocationThread = source.allocationThread;
     readThread = source.readThread;
-  }
-
-  /**
-   * Lets {@code runner} make small syncs on the loop's own thread, for as long as they are fast.
-   */
-  public void enableInlineSyncs(Consumer<Runnable> runner) {
-    inlineRunner = runner;
   }
 
   /** Marks the directory, so that {@link #isFileCopy} is true for a copy of it. */
@@ -221,18 +203,12 @@ public final class FileDisk implements Disk, AutoCloseable {
           "write is not aligned or exceeds its array: offset=%d, length=%d, content.length=%d"
               .formatted(offset, length, content.length));
     }
-    Consumer<Runnable> runner = inlineRunner;
     submitAction(
-        runner != null && length <= MAX_INLINE_BYTES && meanSyncNanos < MAX_INLINE_SYNC_NANOS
-            ? operation -> orderedThread.executeInline(operation, runner)
-            : orderedThread,
+        orderedThread,
         () -> {
           long startNanos = System.nanoTime();
           blockWriter.writeAndSync(directory.resolve(name), offset, content, length);
-          long syncNanos = System.nanoTime() - startNanos;
-          long meanNanos = meanSyncNanos;
-          meanSyncNanos = meanNanos + (syncNanos - meanNanos) / SYNC_SMOOTHING_FACTOR;
-          syncNanosRecorder.accept(syncNanos);
+          syncNanosRecorder.accept(System.nanoTime() - startNanos);
         },
         callback);
   }

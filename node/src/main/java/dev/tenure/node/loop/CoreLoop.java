@@ -63,7 +63,6 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
   /** The thread of the running iteration. Between iterations, one whose turn has overrun. */
   private @Nullable Thread owner;
 
-  private @Nullable Runnable blockingCall;
   private long iterationTotal;
 
   /**
@@ -232,9 +231,7 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
         endNanos - handlersEndNanos,
         endNanos);
     iterationTotal++;
-    Runnable call = blockingCall;
-    blockingCall = null;
-    return call == null || turnRunner.runBlockingCall(call);
+    return true;
   }
 
   private PooledLoop.Result terminate() {
@@ -357,12 +354,9 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
     }
   }
 
-  /**
-   * Runs a short system call on the loop's thread, after this iteration's output. If it blocks for
-   * milliseconds, the loop moves to another thread as it does for a turn. One is pending at a time.
-   */
-  public void submitBlockingCall(Runnable call) {
-    blockingCall = call;
+  /** Handles input as it arrives, without the {@link IterationPacer}. For a pool of one loop. */
+  void disablePacing() {
+    iterations.disablePacing();
   }
 
   /** Any thread may call it. */

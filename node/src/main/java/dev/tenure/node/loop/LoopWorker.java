@@ -99,7 +99,7 @@ final class LoopWorker {
     long nowNanos = System.nanoTime();
     long cpuNanos = CpuClock.getCurrentThreadNanos();
     while (listener.hasLiveLoops()) {
-      if (!hasWork) {
+      if (!hasWork && isPaced()) {
         LockSupport.parkNanos(
             pacer.getSleepNanos(System.nanoTime(), listener.getActiveThreadCount()));
       }
@@ -144,6 +144,11 @@ final class LoopWorker {
       roundState.incrementAndGet();
       listener.handleRoundEnded(this, cpuNanos - roundStartCpuNanos, nowNanos);
     }
+  }
+
+  private boolean isPaced() {
+    List<PooledLoop> assigned = loops;
+    return !assigned.isEmpty() && assigned.getFirst().isPaced();
   }
 
   /** Returns how long the poll may wait. */

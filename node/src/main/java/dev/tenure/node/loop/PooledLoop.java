@@ -25,6 +25,7 @@ abstract class PooledLoop {
   private volatile @Nullable LoopWorker worker;
   private volatile long busyNanosTotal;
   private volatile long cpuNanosTotal;
+  private volatile boolean isPaced = true;
 
   /** Returns the descriptor that is readable while a socket has input, or -1 if there is none. */
   abstract int getPollDescriptor();
@@ -33,6 +34,14 @@ abstract class PooledLoop {
   abstract long getIdleNanos(long nowNanos);
 
   abstract Result runIteration(boolean readsSockets);
+
+  final boolean isPaced() {
+    return isPaced;
+  }
+
+  final void disablePacing() {
+    isPaced = false;
+  }
 
   /** Follows a task for the loop. It costs a system call only if the loop's thread is blocked. */
   final void wakeUp() {

@@ -86,20 +86,13 @@ final class TurnRunner {
     return true;
   }
 
-  /** Runs {@code call} like a turn, but does not count it as application code. */
-  boolean runBlockingCall(Runnable call) {
-    return runInline(new BlockingCall(call));
-  }
-
   private boolean runInline(Turn turn) {
     runningTurn = turn;
     long token = monitor.beginTurn();
     turn.run();
     if (!monitor.endTurn(token)) {
       Thread thread = Thread.currentThread();
-      if (!(turn instanceof BlockingCall)) {
-        loop.execute(() -> completeDetachedTurn(turn, thread));
-      }
+      loop.execute(() -> completeDetachedTurn(turn, thread));
       return false;
     }
     // Application code may have set the flag, which would make a selector return at once forever.
@@ -113,12 +106,10 @@ final class TurnRunner {
   void detachRunningTurn(Thread previousOwner) {
     Turn turn = Objects.requireNonNull(runningTurn);
     runningTurn = null;
-    if (!(turn instanceof BlockingCall)) {
-      offLoopTurnCount++;
-      detachedTurnTotal++;
-      HeapGuard.watchThread(previousOwner);
-      turn.handleDetached(previousOwner::interrupt);
-    }
+    offLoopTurnCount++;
+    detachedTurnTotal++;
+    HeapGuard.watchThread(previousOwner);
+    turn.handleDetached(previousOwner::interrupt);
   }
 
   private void completeDetachedTurn(Turn turn, Thread thread) {
@@ -171,16 +162,6 @@ final class TurnRunner {
 
   long getDetachedTurnTotal() {
     return detachedTurnTotal;
-  }
-
-  private record BlockingCall(Runnable call) implements Turn {
-    @Override
-    public void run() {
-      call.run();
-    }
-
-    @Override
-    public void complete() {}
   }
 
   /** Interrupts a pool thread only while it runs one particular turn. */

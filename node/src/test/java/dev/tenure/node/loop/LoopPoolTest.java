@@ -113,25 +113,6 @@ class LoopPoolTest {
   }
 
   @Test
-  void continuesOnAnotherThreadWhileABlockingCallHangs() {
-    var release = new CompletableFuture<Boolean>();
-    var callThread = new CompletableFuture<Thread>();
-    first.execute(
-        () ->
-            first.submitBlockingCall(
-                () -> {
-                  callThread.complete(Thread.currentThread());
-                  release.join();
-                }));
-
-    assertThat(callThread.join()).isNotEqualTo(findThread(first));
-    CoreLoop.Status status =
-        first.<CoreLoop.Status>startOperation(reply -> reply.accept(first.getStatus())).join();
-    assertThat(status.detachedTurnTotal()).isZero();
-    release.complete(true);
-  }
-
-  @Test
   void reportsAnExceptionOutsideAnIterationAsFatal() {
     var error = new IllegalStateException("cannot poll");
     var reported = new CompletableFuture<Throwable>();
