@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,8 +61,12 @@ final class BlockWriter {
     }
   }
 
-  /** Creates {@code path} with {@code size} written zero bytes, and syncs it. */
-  static void createZeroFilled(Path path, int size, SyncMode mode) throws IOException {
+  /**
+   * Creates {@code path} with {@code size} zero bytes, and syncs it. They are written until {@code
+   * isUrgent}, and the rest is a hole, into which a sync also has to update metadata.
+   */
+  static void createZeroFilled(Path path, int size, SyncMode mode, BooleanSupplier isUrgent)
+      throws IOException {
     Set<OpenOption> options = new HashSet<>(FileOperations.CREATE_OPTIONS);
     if (mode == SyncMode.DIRECT && size % Disk.BLOCK_BYTES == 0) {
       options.add(DIRECT);
@@ -69,8 +74,10 @@ final class BlockWriter {
     ByteBuffer zeros = allocateAligned(ZERO_FILL_BYTES);
     try (var file = FileChannel.open(path, options, FileOperations.PRIVATE_FILE)) {
       for (long offset = 0; offset < size; offset += ZERO_FILL_BYTES) {
-        zeros.clear().limit((int) Math.min(ZERO_FILL_BYTES, size - offset));
-        FileOperations.writeFully(file, zeros, offset);
+        if (offset + ZERO_FILL_BYTES >= size || !isUrgent.getAsBoolean()) {
+          zeros.clear().limit((int) Math.min(ZERO_FILL_BYTES, size - offset));
+          FileOperations.writeFully(file, zeros, offset);
+        }
       }
       file.force(true);
     }

@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -45,6 +46,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final ExecutorService allocationThread;
   private final ExecutorService readThread;
   private final AtomicInteger pendingCloseCount = new AtomicInteger();
+  private final AtomicLong syncedByteTotal = new AtomicLong();
 
   private @Nullable OriginMarker copiedMarker;
 
@@ -177,11 +179,16 @@ public final class FileDisk implements Disk, AutoCloseable {
   @Override
   public void allocateFile(String name, int size, Consumer<Result<Done>> callback) {
     Path path = directory.resolve(name);
+    // The journal asks for a file when it starts the previous one, and waits when that is full.
+    long urgentByteTotal = syncedByteTotal.get() + size / 2;
     submitAction(
         allocationThread,
         () -> {
           FileOperations.replaceFile(
-              path, temporary -> BlockWriter.createZeroFilled(temporary, size, syncMode));
+              path,
+              temporary ->
+                  BlockWriter.createZeroFilled(
+                      temporary, size, syncMode, () -> syncedByteTotal.get() >= urgentByteTotal));
           submitAction(orderedThread, () -> blockWriter.releaseFile(path), _ -> {});
         },
         callback);
@@ -203,6 +210,7 @@ public final class FileDisk implements Disk, AutoCloseable {
           "write is not aligned or exceeds its array: offset=%d, length=%d, content.length=%d"
               .formatted(offset, length, content.length));
     }
+    syncedByteTotal.addAndGet(length);
     submitAction(
         orderedThread,
         () -> {

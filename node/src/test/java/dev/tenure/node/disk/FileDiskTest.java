@@ -49,6 +49,25 @@ class FileDiskTest {
 
   @ParameterizedTest
   @EnumSource(SyncMode.class)
+  void writesIntoAFileWhoseZeroFillEndedEarly(SyncMode mode) throws IOException {
+    var content = new byte[BLOCK];
+    new Random(1).nextBytes(content);
+    var expected = new byte[(1 << 20) + BLOCK];
+    System.arraycopy(content, 0, expected, BLOCK, BLOCK);
+
+    try (FileDisk disk = openDisk(mode)) {
+      SyncMode supportedMode =
+          BlockWriter.supportsDirectIo(directory.resolve("probe")) ? mode : SyncMode.BUFFERED;
+      BlockWriter.createZeroFilled(
+          directory.resolve("a"), expected.length, supportedMode, () -> true);
+      runAction(done -> disk.writeAndSync("a", BLOCK, content, BLOCK, done));
+
+      assertThat(readFile(disk, "a")).isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(SyncMode.class)
   void writesIntoTheNewFileAfterANameIsReused(SyncMode mode) throws IOException {
     var content = new byte[BLOCK];
     try (FileDisk disk = openDisk(mode)) {
