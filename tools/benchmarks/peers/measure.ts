@@ -14,11 +14,20 @@ const durations: Durations =
     ? { warmUpSeconds: 1, fixedRateSeconds: 1, saturationSeconds: 2 }
     : { warmUpSeconds: 4, fixedRateSeconds: 10, saturationSeconds: 6 };
 const servers = new Servers(`${resultsDirectory}/${system}`);
+const bundleOption = `--app=${resultsDirectory}/../${system}.zip`;
 
 async function measureSystem(): Promise<Measurement> {
   switch (system) {
     case 'tenure':
       return measureTenure(`${resultsDirectory}/${system}`, durations);
+    case 'tenure-typescript':
+      return measureTenure(`${resultsDirectory}/${system}`, durations, [bundleOption]);
+    case 'tenure-sql':
+      // The generator reads a board back through a subscription, which rows do not have.
+      return measureTenure(`${resultsDirectory}/${system}`, durations, [
+        bundleOption,
+        '--skip-read-back',
+      ]);
     case 'etcd':
       return measurePeer(servers, await startEtcd(servers), durations);
     case 'workerd-threads':

@@ -16,12 +16,12 @@ function printRow(cells: (string | number)[]): void {
   console.log(`| ${cells.join(' | ')} |`);
 }
 
-function printRatios(tenure: Measurement, peers: Measurement[]): void {
+function printRatios(system: string, tenure: Measurement, peers: Measurement[]): void {
   const bestP99Millis = Math.min(...peers.map((peer) => peer.fixedRate.p99Millis));
   const bestThroughput = Math.max(...peers.map((peer) => peer.saturation.writesPerSecond));
   const latencyRatio = tenure.fixedRate.p99Millis / bestP99Millis;
   const throughputRatio = tenure.saturation.writesPerSecond / bestThroughput;
-  console.log(`\np99 is ${latencyRatio.toFixed(2)} of the best peer's`);
+  console.log(`\n${system}: p99 is ${latencyRatio.toFixed(2)} of the best peer's`);
   console.log(`${throughputRatio.toFixed(1)} times the best peer's writes/s`);
   const etcd = measurements.get('etcd');
   if (etcd) {
@@ -57,10 +57,12 @@ for (const [system, { fixedRate, saturation }] of measurements) {
   ]);
 }
 
-const tenure = measurements.get('tenure');
-const peers = [...measurements.values()].filter((measurement) => measurement !== tenure);
-if (tenure && peers.length > 0) {
-  printRatios(tenure, peers);
+const isTenure = ([system]: [string, Measurement]) => system.startsWith('tenure');
+const peers = [...measurements].filter((entry) => !isTenure(entry)).map(([, peer]) => peer);
+if (peers.length > 0) {
+  for (const [system, measurement] of [...measurements].filter(isTenure)) {
+    printRatios(system, measurement, peers);
+  }
 }
 console.log(`\nResults and logs: ${directory}`);
 const missingSystems = systems.filter((system) => !measurements.has(system));

@@ -21,7 +21,11 @@ const IN_FLIGHT_COUNTS = [8192, 32_768];
 const JIT_WARM_UP_RATE = 20_000;
 
 /** Three nodes with default settings, on the emulator with the latency of S3. */
-export async function measureTenure(directory: string, durations: Durations): Promise<Measurement> {
+export async function measureTenure(
+  directory: string,
+  durations: Durations,
+  applicationOptions: string[] = [],
+): Promise<Measurement> {
   // Throws if an answer was wrong or a write was not confirmed, since the exit code is then 1.
   const runBench = async (rate: number | 'max', seconds: number, option: string) => {
     const { stdout } = await promisify(execFile)(LAUNCHER, [
@@ -33,6 +37,7 @@ export async function measureTenure(directory: string, durations: Durations): Pr
       `--warm-up=${durations.warmUpSeconds}s`,
       `--duration=${seconds}s`,
       option,
+      ...applicationOptions,
     ]);
     return JSON.parse(stdout.split('\n')[1] ?? '') as BenchReport;
   };

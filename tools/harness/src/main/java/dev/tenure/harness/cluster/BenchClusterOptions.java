@@ -21,6 +21,9 @@ public final class BenchClusterOptions {
   @Option(names = "--node-argument", description = "Passed to each node. Repeatable.")
   private List<String> nodeArguments = List.of();
 
+  @Option(names = "--app", description = "Another board's jar or bundle. Default: the whiteboard.")
+  private @Nullable Path application;
+
   @Option(names = "--node-cpus", description = "Confines the nodes to these CPUs, such as 0-3.")
   private String nodeCpus = "";
 
@@ -54,6 +57,9 @@ public final class BenchClusterOptions {
   public LocalCluster startCluster(ClusterOptions options) {
     if (!nodeCpus.isEmpty()) {
       options.addNodeCommandPrefix("taskset", "-c", nodeCpus);
+    }
+    if (application != null) {
+      options.setApplicationJar(application.toAbsolutePath());
     }
     if (installationHome != null) {
       options.setInstallation(new Installation(installationHome));

@@ -3,6 +3,7 @@ package dev.tenure.harness.measure;
 import dev.tenure.harness.bench.GeneratorProcesses;
 import dev.tenure.harness.cluster.LocalCluster;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -37,10 +38,11 @@ record Usage(
   }
 
   static Usage measure(Deployment deployment, GeneratorProcesses generators) {
+    List<Long> serverPids = addDescendants(deployment.listPids());
     return new Usage(
-        sumCpuSeconds(deployment.listPids()),
+        sumCpuSeconds(serverPids),
         sumCpuSeconds(generators.listPids()),
-        ThreadUsage.measure(deployment.listPids()),
+        ThreadUsage.measure(serverPids),
         deployment instanceof Deployment.Cluster(LocalCluster cluster)
             ? ClusterUsage.measure(cluster)
             : null);
@@ -76,6 +78,15 @@ record Usage(
   private static double sumWithHotBoard(JsonNode report, String counter) {
     return Math.max(
         1, report.required(counter).asDouble() + report.path("hotBoard").path(counter).asDouble(0));
+  }
+
+  /** The workers of a TypeScript application are children of their node. */
+  private static List<Long> addDescendants(List<Long> pids) {
+    Stream<ProcessHandle> descendants =
+        pids.stream()
+            .flatMap(pid -> ProcessHandle.of(pid).stream())
+            .flatMap(ProcessHandle::descendants);
+    return Stream.concat(pids.stream(), descendants.map(ProcessHandle::pid)).toList();
   }
 
   private static double sumCpuSeconds(List<Long> pids) {
