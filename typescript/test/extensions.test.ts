@@ -7,6 +7,7 @@ import type { AddressInfo } from 'node:net';
 import { join } from 'node:path';
 import { afterAll, beforeAll, expect, onTestFinished, test } from 'vitest';
 import { DevCluster } from '../../tools/e2e/src/test/typescript/dev-cluster.js';
+import { PlainClient } from './plain-client.js';
 
 const PROJECT_DIRECTORY = join(import.meta.dirname, 'tenure-application');
 const cluster = new DevCluster();
@@ -34,6 +35,13 @@ function fetchLedger(path: string): Promise<Response> {
   return fetch(`${cluster.urls[0] ?? ''}/objects/ledger/${path}`);
 }
 
+async function openPlainSocket(name: string, url = cluster.urls[0]): Promise<PlainClient> {
+  const client = new PlainClient(`${url ?? ''}/objects/ledger/${name}`);
+  onTestFinished(() => client.socket.terminate());
+  expect(await client.receive()).toBe('welcome');
+  return client;
+}
+
 test.each([
   ['throw', 'handler_failed'],
   ['refuse', 'not_now'],
@@ -57,6 +65,40 @@ test.each([
   await writer.send('write c');
   await expect.poll(() => [readLog(listener), messages.at(-1)]).toEqual(['a;c;', 'c']);
   expect(messages).toEqual(['a', 'c']);
+});
+
+test('a refusal before the first write rolls back the changes of plain sockets', async () => {
+  const client = await openPlainSocket('dismiss');
+
+  await expect(connect('dismiss').send('dismiss')).rejects.toMatchObject({ code: 'not_now' });
+
+  expect(await client.exchange('')).toBe('accepted');
+});
+
+test.each([0, 1])('sends large texts in order and before a close, through node %i', async (index) => {
+  const client = await openPlainSocket('large', cluster.urls[index]);
+  const text = 'é😀a'.repeat(5_000_000);
+
+  client.socket.send('5000000');
+
+  for (const expected of [text, 'between', text.slice(1)]) {
+    expect((await client.receive()) === expected).toBe(true);
+  }
+  expect(await client.closed).toBe('4000 sent');
+});
+
+test('closes a socket whose large message has ended with its worker', async () => {
+  const client = await openPlainSocket('interrupted');
+  client.socket.once('message', () => {
+    client.socket.pause();
+    cluster.killWorkers();
+    client.socket.resume();
+  });
+
+  await client.exchange('12000000');
+
+  expect(await client.receive()).toBe('between');
+  await expect(client.receive()).rejects.toThrow(/closed before a message: 101[23]/);
 });
 
 test('fails a query that writes', async () => {

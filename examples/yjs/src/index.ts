@@ -15,7 +15,6 @@ import { UpdateLog } from './update-log.js';
 
 /** y-websocket does not reconnect after a code from 4400 to 4499. */
 const MALFORMED_CLOSURE = 4400;
-const TOO_LARGE_CLOSURE = 4413;
 
 /**
  * Serves one Yjs document to `y-websocket` clients.
@@ -136,13 +135,6 @@ export class YjsDocument extends DurableObject {
 function sendUpdate(receivers: Iterable<WebSocket>, step: number, update: Uint8Array): void {
   const message = encodeMessage([SYNC_MESSAGE, step], update);
   for (const socket of receivers) {
-    try {
-      sendIfOpen(socket, message);
-    } catch {
-      socket.close(
-        TOO_LARGE_CLOSURE,
-        `the client lacks ${update.length} bytes; load the document with GET first`,
-      );
-    }
+    sendIfOpen(socket, message);
   }
 }

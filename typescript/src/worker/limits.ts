@@ -4,7 +4,6 @@ export const MAX_KEY_BYTES = 1024;
 export const MAX_VALUE_BYTES = 8 << 20;
 export const MAX_TRANSACTION_BYTES = 12 << 20;
 export const MAX_PAYLOAD_BYTES = 4 << 20;
-export const MAX_PLAIN_MESSAGE_BYTES = 30 << 20;
 export const MAX_REPLY_BYTES = 64 << 10;
 export const MAX_QUERY_REPLY_BYTES = 8 << 20;
 export const MAX_RESPONSE_BYTES = 60 << 20;

@@ -122,6 +122,8 @@ export type HostMessage =
   | { t: 'load'; g: number; entries: [string, Bytes][] }
   | ({ t: 'event'; g: number } & ObjectEvent)
   | { t: 'released'; g: number; sequence: number }
+  | { t: 'read'; id: number; g: number; socket: number; byteCount: number }
+  | { t: 'limit'; byteCount: number }
   | { t: 'discard'; g: number };
 
 /** The channel moves each `Uint8Array` of an operation to the blob. Nobody modifies it later. */
@@ -133,6 +135,8 @@ export type Operation =
   | ['setAlarm', timeMillis: number]
   | ['deleteAlarm']
   | ['send', socketIds: number | number[], data: Uint8Array | string]
+  /** The node fetches its content with `read`. */
+  | ['sendLarge', socketId: number, byteCount: number, isText: boolean]
   | ['close', socketId: number, code: number, reason: string]
   | ['tags', socketId: number, tags: readonly string[]]
   | ['attachment' | 'presence', socketId: number, value: Uint8Array]
@@ -163,6 +167,7 @@ export interface Commit {
 export type WorkerMessage =
   | { t: 'ready' }
   | { t: 'fetched'; id: number; response: WireResponse }
+  | { t: 'fragment'; id: number; body?: Bytes }
   | { t: 'authorized'; id: number; principal?: Principal; failure?: Failure }
   | ({ t: 'invoke'; id: number; request: WireRequest } & ObjectAddress)
-  | { t: 'abort'; g: number; message: string; repeatsEvents: boolean };
+  | { t: 'abort'; g: number; message: string; repeatsEvents: boolean; isGuilty?: boolean };

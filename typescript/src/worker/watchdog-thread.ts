@@ -1,7 +1,7 @@
 /** Kills the worker if its event loop stalls or its memory exceeds the limit, and names the cause. */
 import { writeFileSync } from 'node:fs';
 import { workerData } from 'node:worker_threads';
-import { GENERATION_INDEX, PROGRESS_INDEX, type WatchdogOptions } from './watchdog.js';
+import { GENERATION_INDEX, LIMIT_INDEX, PROGRESS_INDEX, RESIDENT_INDEX, type WatchdogOptions } from './watchdog.js';
 
 const SAMPLE_INTERVAL_MILLIS = 20;
 /** The share of the memory limit that a task must have allocated to be reported as the cause. */
@@ -19,7 +19,7 @@ function killWorker(kind: 'timeout' | 'memory', generation: number | undefined):
 }
 
 setInterval(() => {
-  const residentBytes = process.memoryUsage.rss();
+  const residentBytes = (memory[RESIDENT_INDEX] = process.memoryUsage.rss());
   const generation = memory[GENERATION_INDEX];
   const progress = memory[PROGRESS_INDEX];
   if (progress !== task.progress) {
@@ -28,7 +28,7 @@ setInterval(() => {
   // Samples are counted instead of time, so that a pause of the whole process is not a timeout.
   if (++task.sampleCount * SAMPLE_INTERVAL_MILLIS > timeoutMillis) {
     killWorker('timeout', generation);
-  } else if (residentBytes > maxMemoryBytes) {
+  } else if (residentBytes > (memory[LIMIT_INDEX] ?? maxMemoryBytes)) {
     const isCause = residentBytes - task.residentBytes > maxMemoryBytes * CAUSAL_MEMORY_SHARE;
     killWorker('memory', isCause ? generation : 0);
   }

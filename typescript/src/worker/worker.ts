@@ -2,6 +2,7 @@ import { connect } from 'node:net';
 import { hasFeature, type ApplicationConfiguration } from '../configuration.js';
 import { Channel, type FrameBlob } from './channel.js';
 import { authorizeClient, serveEntry } from './entry.js';
+import { startMemoryGuard } from './memory-guard.js';
 import { env } from './modules/cloudflare-workers.js';
 import { Instance, type ObjectClass } from './objects/instance.js';
 import type {
@@ -14,7 +15,7 @@ import type {
   StartMessage,
 } from './protocol.js';
 import { DurableObjectNamespace } from './stubs/namespace.js';
-import { startWatchdog } from './watchdog.js';
+import { setMemoryLimit, startWatchdog } from './watchdog.js';
 import { installGlobals } from './web/globals.js';
 import { WebSocket } from './web/web-socket.js';
 
@@ -74,6 +75,9 @@ class Worker {
 
   async #start({ settings, timeoutMillis, maxMemoryBytes }: StartMessage): Promise<void> {
     startWatchdog({ faultPath: `${this.#socketPath}.fault`, timeoutMillis, maxMemoryBytes });
+    startMemoryGuard((g, message, isGuilty) =>
+      this.#channel.sendMessage({ t: 'abort', g, message, repeatsEvents: true, isGuilty }),
+    );
     const { variables, typesByBinding } = this.#configuration;
     for (const [name, value] of Object.entries({ ...variables, ...settings })) {
       env[name] = value;
@@ -109,6 +113,15 @@ class Worker {
         return this.#instances.get(message.g)?.enqueueEvent(message, blob);
       case 'released':
         return this.#instances.get(message.g)?.committer.handleRelease(message.sequence);
+      case 'read': {
+        const { id, g, socket, byteCount } = message;
+        const body = this.#instances.get(g)?.committer.readFragment(socket, byteCount);
+        channel.sendMessage({ t: 'fragment', id, ...(body && channel.moveBody({ body })) });
+        return;
+      }
+      case 'limit':
+        setMemoryLimit(message.byteCount);
+        return;
       case 'load': {
         const entries = this.#loadedEntries.get(message.g) ?? [];
         message.entries.forEach(([key, value]) => entries.push([key, blob.copyBytes(value)]));

@@ -2,9 +2,11 @@ import { setImmediate } from 'node:timers';
 import type { Channel } from '../channel.js';
 import { describeError } from '../conversions.js';
 import { runOutsideObject, type GateOwner } from '../input-gate.js';
+import { forgetSuspect, recordTaskEnd, recordTaskStart, type Suspect } from '../memory-guard.js';
 import type { Operation, Result } from '../protocol.js';
 import { ObjectStore } from '../storage/object-store.js';
 import { recordRunningGeneration } from '../watchdog.js';
+import { LargeMessages } from './large-messages.js';
 
 interface ReleaseWaiter {
   readonly sequence: number;
@@ -20,11 +22,12 @@ export type EventFinisher = () => void;
  * Invariants: a commit is made only between macrotasks, so it holds whole ones. Each event has one
  * commit, which holds nothing from before its task. Nothing is sent after {@link close}.
  */
-export class Committer implements GateOwner {
+export class Committer implements GateOwner, Suspect {
   readonly store: ObjectStore;
-  readonly #generation: number;
+  readonly generation: number;
   readonly #channel: Channel;
   readonly #onClose: () => void;
+  readonly #largeMessages = new LargeMessages();
   readonly #retentions = new Set<{ readonly cancel: (() => void) | undefined }>();
   #releaseWaiters: ReleaseWaiter[] = [];
   #effects: Operation[] = [];
@@ -42,7 +45,7 @@ export class Committer implements GateOwner {
     state: { entries: [string, Uint8Array][]; alarm: number | undefined },
     onClose: () => void,
   ) {
-    this.#generation = generation;
+    this.generation = generation;
     this.#channel = channel;
     this.#onClose = onClose;
     this.store = new ObjectStore(this, state.entries, state.alarm);
@@ -55,7 +58,8 @@ export class Committer implements GateOwner {
   startTask(): void {
     this.#commit();
     this.#isTaskRunning = true;
-    recordRunningGeneration(this.#generation);
+    recordRunningGeneration(this.generation);
+    recordTaskStart();
   }
 
   /** Makes the running task the one of event `id`. */
@@ -68,6 +72,9 @@ export class Committer implements GateOwner {
     this.#commit();
     this.#isTaskRunning = false;
     recordRunningGeneration(0);
+    if (!this.isClosed) {
+      recordTaskEnd(this);
+    }
   }
 
   prepareWrite(): void {
@@ -92,6 +99,15 @@ export class Committer implements GateOwner {
   /** Drops the operations of the running event, other than those of the store. */
   dropEffects(): void {
     this.#effects = [];
+  }
+
+  readFragment(socketId: number, byteCount: number): Uint8Array | undefined {
+    this.#scheduleCommit();
+    return this.#largeMessages.readFragment(socketId, byteCount);
+  }
+
+  dropLargeMessages(socketId: number): void {
+    this.#largeMessages.dropMessages(socketId);
   }
 
   addResult(result: Result): void {
@@ -137,7 +153,7 @@ export class Committer implements GateOwner {
       const message = describeError(error);
       this.close(message);
       console.error('An object was reset:', error);
-      this.#channel.sendMessage({ t: 'abort', g: this.#generation, message, repeatsEvents });
+      this.#channel.sendMessage({ t: 'abort', g: this.generation, message, repeatsEvents });
     }
   }
 
@@ -145,6 +161,8 @@ export class Committer implements GateOwner {
     this.#closeReason = reason;
     this.#onClose();
     this.store.close();
+    this.#largeMessages.close();
+    forgetSuspect(this);
     this.#releaseWaiters = [];
     this.#retentions.forEach(({ cancel }) => cancel?.());
   }
@@ -162,6 +180,14 @@ export class Committer implements GateOwner {
     }
   }
 
+  #takeOperations(): Operation[] {
+    const operations = this.store.takeOperations();
+    for (const effect of this.#effects.splice(0)) {
+      operations.push(...this.#largeMessages.convertOperation(effect));
+    }
+    return operations;
+  }
+
   #commit(): void {
     if (this.isClosed) {
       return;
@@ -169,15 +195,15 @@ export class Committer implements GateOwner {
     try {
       // An asynchronous transaction holds back everything but the releases of earlier commits.
       const isHeld = this.store.hasSavepoint;
-      const ops = isHeld ? [] : this.store.takeOperations().concat(this.#effects.splice(0));
+      const ops = isHeld ? [] : this.#takeOperations();
       const results = isHeld ? [] : this.#results.splice(0);
       const event = this.#event?.id;
       const sequence = this.#lastSequence + 1;
       const wantsRelease = this.#releaseWaiters.at(-1)?.sequence === sequence;
-      const isBusy = this.#retentions.size > 0;
+      const isBusy = this.#retentions.size > 0 || !this.#largeMessages.isEmpty;
       const hasContent = event !== undefined || ops.length > 0 || results.length > 0;
       if (hasContent || wantsRelease || isBusy !== this.#wasBusy) {
-        const g = this.#generation;
+        const g = this.generation;
         this.#channel.sendCommit({ g, sequence, event, ops, results, wantsRelease, isBusy });
         this.#lastSequence = sequence;
         this.#wasBusy = isBusy;

@@ -3,13 +3,7 @@ import { copyBytes } from '../conversions.js';
 import { checkSize, MAX_PAYLOAD_BYTES, MAX_PRESENCE_BYTES, normalizeKey } from '../limits.js';
 import type { Operation, Principal, WireSocket } from '../protocol.js';
 import { checkCloseFrame, decodeAttachment, encodeAttachment } from '../web/web-socket.js';
-import { normalizeTags } from './plain-sockets.js';
-
-export interface ConnectionOwner {
-  emitOperation(operation: Operation): void;
-  /** Runs `undo` if the current event is rolled back. */
-  addUndoAction(undo: () => void): void;
-}
+import { normalizeTags, type ConnectionOwner } from './plain-sockets.js';
 
 export function copyPayload(
   subject: string,

@@ -70,7 +70,7 @@ export class Instance implements InstanceParts {
     );
     this.gate = new InputGate(this.committer);
     this.store = this.committer.store;
-    this.plainSockets = new PlainSockets(this.committer, (name, ...parameters) =>
+    this.plainSockets = new PlainSockets(this, this.committer, (name, ...parameters) =>
       this.#notifyHandler(name, ...parameters),
     );
     activation.sockets.forEach((socket) => this.#restoreSocket(socket, blob));
@@ -177,6 +177,7 @@ export class Instance implements InstanceParts {
     }
     const frame = this.#closeFrames.get(socket.id) ?? event;
     this.#closeFrames.delete(socket.id);
+    this.committer.dropLargeMessages(socket.id);
     this.plainSockets.handleClose(socket.id, isSilent ? undefined : frame);
     const connection = this.#removeConnection(socket.id);
     if (connection && !isSilent && this.#object instanceof TenureObject) {

@@ -15,10 +15,6 @@ import {
 const ATTACH_TIMEOUT_MILLIS = 30_000;
 const ABNORMAL_CLOSURE = 1006;
 
-export interface SocketOwner extends GateOwner {
-  emitOperation(operation: Operation): void;
-}
-
 /** Calls a method of the application's object, if it has it, and logs its exception. */
 type HandlerNotifier = (name: string, ...parameters: unknown[]) => void;
 
@@ -26,6 +22,12 @@ export interface CloseFrame {
   readonly code: number;
   readonly reason: string;
   readonly wasClean: boolean;
+}
+
+export interface ConnectionOwner {
+  emitOperation(operation: Operation): void;
+  /** Runs `undo` if the current event is rolled back. */
+  addUndoAction(undo: () => void): void;
 }
 
 interface Entry {
@@ -46,18 +48,18 @@ export function normalizeTags(tags: readonly unknown[]): string[] {
 
 /** An instance's sockets that carry the application's own frames, from acceptance to close. */
 export class PlainSockets {
-  readonly #owner: SocketOwner;
+  readonly #owner: ConnectionOwner;
   readonly #notifyHandler: HandlerNotifier;
   readonly #entries = new WeakMap<SocketState, Entry>();
   readonly #hibernatableEntries = new Set<Entry>();
   readonly #entriesById = new Map<number, Entry>();
   readonly #entriesByToken = new Map<string, Entry>();
 
-  constructor(owner: SocketOwner, notifyHandler: HandlerNotifier) {
+  constructor(owner: ConnectionOwner, gateOwner: GateOwner, notifyHandler: HandlerNotifier) {
     this.#notifyHandler = notifyHandler;
     this.#owner = owner;
-    listenerRegistries.set(owner, (state) =>
-      this.#awaitClient(this.#addEntry({ state, tags: undefined, release: owner.retain() })),
+    listenerRegistries.set(gateOwner, (state) =>
+      this.#awaitClient(this.#addEntry({ state, tags: undefined, release: gateOwner.retain() })),
     );
   }
 
@@ -162,8 +164,16 @@ export class PlainSockets {
 
   #bindEntry(entry: Entry, id: number): void {
     this.#entriesById.set(id, entry);
-    entry.state.emit = ([name, ...fields]: SocketOutput) =>
+    const { state } = entry;
+    state.emit = ([name, ...fields]: SocketOutput) => {
       this.#owner.emitOperation([name, id, ...fields] as Operation);
+      if (name !== 'send') {
+        const { hasSentClose, ownCloseFrame, attachment } = state;
+        this.#owner.addUndoAction(() =>
+          Object.assign(state, { hasSentClose, ownCloseFrame, attachment }),
+        );
+      }
+    };
   }
 
   /** The timer also prevents hibernation, which would lose the queued output. */

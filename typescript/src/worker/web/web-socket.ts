@@ -1,7 +1,7 @@
 /** Cloudflare's WebSocket classes. One end of a pair stays in the object, and the other is the client. */
 import { convertToString, copyBytes, viewBytes } from '../conversions.js';
 import { getCurrentSection, type GateOwner } from '../input-gate.js';
-import { checkSize, MAX_ATTACHMENT_BYTES, MAX_PLAIN_MESSAGE_BYTES } from '../limits.js';
+import { checkSize, MAX_ATTACHMENT_BYTES } from '../limits.js';
 import type { ClosedUpgrade, UpgradeTicket } from '../protocol.js';
 import { decodeValue, encodeValue } from '../storage/value-codec.js';
 
@@ -47,7 +47,7 @@ export class SocketState {
   ownCloseFrame: { code: number; reason: string } | undefined;
   hasReceivedClose = false;
   attachment: Uint8Array = new Uint8Array();
-  /** Holds the output until a client is attached. */
+  /** Holds the output until a client is attached. `emit` precedes the change that it reports. */
   readonly queue: SocketOutput[] = [];
   emit: (output: SocketOutput) => void = (output) => this.queue.push(output);
   readonly webSocket: WebSocket = new WebSocket(this);
@@ -123,7 +123,6 @@ export class WebSocket extends EventTarget {
       throw new TypeError('send() takes a string, an ArrayBuffer or a view of one, but not a Blob');
     }
     const data = viewBytes(message) ? copyBytes(message) : convertToString(message).toWellFormed();
-    checkSize('the message', data, MAX_PLAIN_MESSAGE_BYTES);
     this.#state.emit(['send', data]);
   }
 
@@ -131,15 +130,16 @@ export class WebSocket extends EventTarget {
     this.#checkAccepted();
     if (!this.#state.hasSentClose && !this.#state.hasReceivedClose) {
       checkCloseFrame(code, reason);
-      this.#state.ownCloseFrame = { code, reason };
       this.#state.emit(['close', code, reason.toWellFormed()]);
+      this.#state.ownCloseFrame = { code, reason };
     }
     this.#state.hasSentClose = true;
   }
 
   serializeAttachment(value: unknown): void {
-    this.#state.attachment = encodeAttachment(value);
-    this.#state.emit(['attachment', this.#state.attachment]);
+    const attachment = encodeAttachment(value);
+    this.#state.emit(['attachment', attachment]);
+    this.#state.attachment = attachment;
   }
 
   deserializeAttachment(): unknown {

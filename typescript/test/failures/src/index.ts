@@ -20,6 +20,8 @@ const retainedArrays: Uint8Array[] = [];
 
 /** Counts both in a key and in a table, which must always agree. */
 export class Counter extends TenureObject<Env> {
+  readonly #leakedArrays: Uint8Array[] = [];
+
   constructor(ctx: DurableObjectState, env: Env) {
     super(ctx, env);
     ctx.storage.sql.exec('CREATE TABLE IF NOT EXISTS increments (id INTEGER PRIMARY KEY)');
@@ -57,6 +59,9 @@ export class Counter extends TenureObject<Env> {
         return '';
       case 'release':
         retainedArrays.length = 0;
+        return '';
+      case 'leak':
+        setInterval(() => this.#leakedArrays.push(new Uint8Array(1 << 20).fill(1)), 10);
         return '';
       case 'loop':
         for (this.#increment(); ;);
@@ -149,6 +154,13 @@ export default {
         return counter().fetch(request);
       case 'rpc':
         return new Response(await counter().runCommand(await request.text()));
+      case 'loop':
+        for (;;);
+      case 'leak':
+        for (;;) {
+          retainedArrays.push(new Uint8Array(1 << 20).fill(1));
+          await scheduler.wait(10);
+        }
       default:
         return new Response(VERSION);
     }

@@ -29,6 +29,13 @@ export class Ledger extends TenureObject<Env> {
 
   override async onMessage(connection: Connection, payload: Uint8Array): Promise<string> {
     const [command, argument = ''] = new TextDecoder().decode(payload).split(' ');
+    if (command === 'dismiss') {
+      for (const socket of this.ctx.getWebSockets()) {
+        socket.serializeAttachment('dismissed');
+        socket.close(4000, 'dismissed');
+      }
+      throw new RefusedError('not_now', 'refused before a write');
+    }
     this.#unstoredWriteCount++;
     this.#write(argument);
     connection.serializeAttachment(argument);
@@ -66,6 +73,13 @@ export class Ledger extends TenureObject<Env> {
 
   override async fetch(request: Request): Promise<Response> {
     const { pathname, searchParams } = new URL(request.url);
+    if (request.headers.has('upgrade')) {
+      const { 0: client, 1: server } = new WebSocketPair();
+      this.ctx.acceptWebSocket(server);
+      server.serializeAttachment('accepted');
+      server.send('welcome');
+      return new Response(null, { status: 101, webSocket: client });
+    }
     if (pathname === '/notify') {
       this.#write('notified');
       console.log('calling fetch');
@@ -76,6 +90,17 @@ export class Ledger extends TenureObject<Env> {
       return new Response('confirmed');
     }
     return Response.json({ greeting: this.env.GREETING, stack: new Error('marker').stack });
+  }
+
+  /** A message is a number of repetitions of a large text, or empty to read the attachment. */
+  override webSocketMessage(socket: WebSocket, message: string): void {
+    if (message === '') {
+      socket.send(socket.deserializeAttachment() as string);
+      return;
+    }
+    const text = 'é😀a'.repeat(Number(message));
+    [text, 'between', text.slice(1)].forEach((output) => socket.send(output));
+    socket.close(4000, 'sent');
   }
 
   #write(text: string): void {

@@ -27,6 +27,11 @@ interface ClusterFile {
   readonly nodes: readonly DevNode[];
 }
 
+async function runTenure(commandLine: string[], environment = {}): Promise<string> {
+  const options = { env: { ...process.env, ...environment }, maxBuffer: Infinity };
+  return (await promisify(execFile)(TENURE_COMMAND, commandLine, options)).stdout;
+}
+
 /** Runs `tenure dev` as a user does, and injects faults through what `cluster.json` describes. */
 export class DevCluster {
   readonly directory = mkdtempSync(join(tmpdir(), 'tenure-web-'));
@@ -108,13 +113,13 @@ export class DevCluster {
   async runBucketCommand(...commandLine: string[]): Promise<string> {
     const { bucket, environment } = this.#readClusterFile();
     const options = ['--bucket', bucket.url, '--endpoint', bucket.endpoint];
-    const env = { ...process.env, ...environment };
-    return (
-      await promisify(execFile)(TENURE_COMMAND, [...commandLine, ...options], {
-        env,
-        maxBuffer: Infinity,
-      })
-    ).stdout;
+    return runTenure([...commandLine, ...options], environment);
+  }
+
+  /** Runs a `tenure` command on the first running node's admin port, and returns its output. */
+  runAdminCommand(...commandLine: string[]): Promise<string> {
+    const node = this.nodes.find(({ dataDir }) => existsSync(dataDir));
+    return runTenure([...commandLine, '--admin-url', node?.adminUrl ?? '']);
   }
 
   async setBucketFaults(faults: object): Promise<void> {

@@ -1,3 +1,5 @@
+import { randomBytes } from 'node:crypto';
+import { readFileSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { afterAll, beforeAll, expect, onTestFinished, test } from 'vitest';
 import NodeWebSocket from 'ws';
@@ -7,14 +9,10 @@ import { ByteWriter } from '../../../../../clients/typescript/src/bytes.js';
 import { expectFailure } from '../../../../testing/src/main/typescript/expect-failure.js';
 import { DevCluster, ROOT_DIRECTORY } from './dev-cluster.js';
 
+const JAVA_EXPORT_PATH = join(ROOT_DIRECTORY, 'tools/e2e/src/test/resources/yjs-java-example.jsonl');
 const cluster = new DevCluster();
 
-beforeAll(() =>
-  cluster.start(
-    ['--app', join(ROOT_DIRECTORY, 'examples/yjs'), '--', '--worker-memory', '1GiB'],
-    '2g',
-  ),
-);
+beforeAll(() => cluster.start(['--app', join(ROOT_DIRECTORY, 'examples/yjs')]));
 afterAll(() => cluster.stop());
 
 function createProvider(
@@ -105,13 +103,27 @@ async function fetchDocument(room: string): Promise<Y.Doc> {
   return document;
 }
 
+/** Returns the sizes of the updates that a new client receives, once it equals `author`. */
+async function measureFirstSync(author: WebsocketProvider): Promise<number[]> {
+  const reader = await connect(cluster.urls[1], author.roomname);
+  await waitUntilEqual(reader, author);
+  const sizes: number[] = [];
+  const document = new Y.Doc();
+  document.on('update', (update) => sizes.push(update.length));
+  await waitUntilEqual(
+    await connect(cluster.urls[2], author.roomname, undefined, document),
+    author,
+  );
+  expect(document.getText('text').toJSON()).toBe(readText(author));
+  return sizes;
+}
+
 async function waitUntilEqual(left: { doc: Y.Doc }, right: { doc: Y.Doc }): Promise<void> {
   await expect.poll(() => Y.equalSnapshots(Y.snapshot(left.doc), Y.snapshot(right.doc))).toBe(true);
 }
 
 test('opens a document of the Java example', async () => {
-  const exportPath = join(ROOT_DIRECTORY, 'tools/e2e/src/test/resources/yjs-java-example.jsonl');
-  await cluster.runBucketCommand('import', exportPath);
+  await cluster.runBucketCommand('import', JAVA_EXPORT_PATH);
 
   const reader = await connect(cluster.urls[0], 'from-java');
 
@@ -167,17 +179,73 @@ test('syncs a newcomer to a document of 30 MB on one socket', async () => {
 
   expect(newcomer.doc.getMap('files').size).toBe(30);
   expect(closeReasons).toEqual([]);
-
-  // Beyond the limit of a message, a newcomer is told to load the document over HTTP first.
-  author.doc.getMap('files').set('last', new Uint8Array(2_000_000));
-  await waitUntilEqual(author, newcomer);
-  createProvider(cluster.urls[2], 'large', (reason) => closeReasons.push(reason));
-  await expect.poll(() => closeReasons[0]).toContain('load the document with GET');
-  await waitUntilEqual(
-    author,
-    await connect(cluster.urls[2], 'large', undefined, await fetchDocument('large')),
-  );
 });
+
+test('syncs newcomers to a document of 70 MB that the Java example has stored', async () => {
+  const author = createDocument(1);
+  const entries: { key: string; base64: string }[] = [];
+  author.on('update', (update) => {
+    const key = `update/${String(entries.length).padStart(12, '0')}`;
+    entries.push({ key, base64: Buffer.from(update).toString('base64') });
+  });
+  author.getText('text').insert(0, 'Title', { bold: true });
+  for (let index = 0; index < 35; index++) {
+    author.getMap('files').set(`file-${index}`, randomBytes(2_000_000));
+  }
+  const exported = JSON.parse(readFileSync(JAVA_EXPORT_PATH, 'utf8')) as object;
+  const exportPath = join(cluster.directory, 'huge.jsonl');
+  writeFileSync(exportPath, JSON.stringify({ ...exported, name: 'huge', entries }));
+  await cluster.runBucketCommand('import', exportPath);
+  const closeReasons: string[] = [];
+
+  // At least one of them is on another node than the owner.
+  const newcomers = await Promise.all(
+    cluster.urls.slice(1).map((url) => connect(url, 'huge', (reason) => closeReasons.push(reason))),
+  );
+
+  expect(closeReasons).toEqual([]);
+  const expected = Y.encodeStateAsUpdate(author);
+  for (const { doc } of newcomers) {
+    expect(Buffer.compare(Y.encodeStateAsUpdate(doc), expected)).toBe(0);
+  }
+}, 180_000);
+
+// A crash keeps whole transactions in order, and so does a restore, at a position of our choice.
+test('has an update wholly or not at all after each of its transactions', async () => {
+  const author = await connect(cluster.urls[0], 'parts');
+  const observer = await connect(cluster.urls[1], 'parts');
+  appendText(author, 'earlier');
+  await waitUntilEqual(author, observer);
+  const { position } = await cluster.locateObject('yjs/parts');
+  const [epoch = 0, firstSequence = 0] = position?.split('.').map(Number) ?? [];
+  const file = randomBytes(9_000_000);
+  author.doc.getMap('files').set('file', file);
+  await waitUntilEqual(author, observer);
+  [author, observer].forEach((provider) => provider.disconnect());
+  const expectFile = (document: Y.Doc) => {
+    expect(document.getText('text').toJSON()).toBe('earlier');
+    expect(file.compare(document.getMap<Uint8Array>('files').get('file') ?? Buffer.of())).toBe(0);
+  };
+  const restoreAfter = (transactionCount: number) =>
+    cluster.runAdminCommand('restore', 'yjs/parts', `--at=${epoch}.${firstSequence + transactionCount}`);
+
+  // The update has three parts, and the compaction has written the first of its own.
+  await restoreAfter(4);
+  expectFile(await fetchDocument('parts'));
+  await restoreAfter(2);
+  const restored = await fetchDocument('parts');
+  expect([restored.getText('text').toJSON(), restored.getMap('files').size]).toEqual(['earlier', 0]);
+
+  // A small update must not take the key of the orphaned parts.
+  const editor = await connect(cluster.urls[1], 'parts');
+  editor.doc.getMap('other').set('key', 1);
+  await expect.poll(async () => (await fetchDocument('parts')).getMap('other').size).toBe(1);
+  cluster.killWorkers();
+  await expect.poll(async () => (await fetchDocument('parts')).getMap('other').size).toBe(1);
+  author.connect();
+  await expect.poll(() => editor.doc.getMap('files').size).toBe(1);
+  expectFile(await fetchDocument('parts'));
+}, 180_000);
 
 test('shows awareness to a newcomer, and removes it on close', async () => {
   const first = await connect(cluster.urls[0], 'awareness');
@@ -250,7 +318,7 @@ test.each([0, 600_000, 4_000_000])(
   },
 );
 
-test.each([0, 600_000, 4_000_000, 9_000_000])(
+test.each([0, 600_000, 3_900_000, 4_000_000, 9_000_000])(
   'keeps a format marker that was redundant in an earlier version with %i bytes of padding',
   async (paddingBytes) => {
     const room = `redundant-${paddingBytes}`;
@@ -423,6 +491,28 @@ test('syncs a newcomer to 500,000 separate deletions', async () => {
   await expect.poll(() => readSequence('deletions')).toBeGreaterThan(sequence);
 
   await expectFirstSync('deletions');
+});
+
+test('sends a large update and its deletions to a newcomer in small messages', async () => {
+  const author = await connect(cluster.urls[0], 'small-messages');
+  const delta = Array.from({ length: 200 }, (_, step) =>
+    step % 2 ? { delete: 1 } : { retain: 1 },
+  );
+  author.doc.transact(() => {
+    for (let index = 0; index < 300; index++) {
+      const text = author.doc.getText(`page-${index}`);
+      text.insert(0, 'ab'.repeat(100));
+      text.applyDelta(delta);
+    }
+  });
+  appendText(author, '[]');
+  author.doc.getText('text').insert(1, 'aé😀'.repeat(90_000));
+
+  const sizes = await measureFirstSync(author);
+
+  await expectFailure('largest update', () =>
+    expect(Math.max(...sizes), 'largest update').toBeLessThan(200_000),
+  );
 });
 
 test('syncs 28 MB of offline edits', async () => {

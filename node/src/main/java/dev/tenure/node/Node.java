@@ -93,7 +93,7 @@ public final class Node implements AdminBackend {
             new ScriptApplication(
                 path,
                 config.getApplicationEnvironment(),
-                config.createWorkerConfig(memory.getLimitBytes()),
+                config.createWorkerConfig(),
                 adapters.loops().shards());
         jar = script.start(memory);
       } else {

@@ -13,9 +13,7 @@ public final class Limits {
   /** Payload of a Send, a Query or an application message, and an HTTP body. */
   public static final int MAX_MESSAGE_BYTES = 4 * MIB;
 
-  /**
-   * A message on a script's plain socket, in either direction. It fits in a frame between peers.
-   */
+  /** A client's message on a script's plain socket. It fits in a frame between peers. */
   public static final int MAX_SCRIPT_MESSAGE_BYTES = 30 * MIB;
 
   /** One WebSocket message from a client: the largest payload and its frame header. */

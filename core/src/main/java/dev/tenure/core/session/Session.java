@@ -351,6 +351,15 @@ public final class Session implements SessionInput {
     writer.sendEvent(new SessionEvent.Frame(frame, false));
   }
 
+  /** Later output waits until the client has read {@code message}. */
+  public void sendLargeMessage(LargeMessage message) {
+    if (!isEnded) {
+      var lost = HostError.of(ErrorCode.UNAVAILABLE, "the object was reset during a message");
+      writer.addTransfer(
+          new MessageTransfer(message, table.context.limits().pieceBytes(), () -> fail(lost)));
+    }
+  }
+
   public void acknowledgePlainMessage() {
     writer.sendEvent(new SessionEvent.PlainAcknowledged());
   }

@@ -256,14 +256,17 @@ public final class NodeConfig {
     return new MemoryBudget(memory.getBudgetBytes(), memory.getSocketBytes(), heapProbe);
   }
 
-  public WorkerConfig createWorkerConfig(long budgetBytes) {
+  public WorkerConfig createWorkerConfig() {
+    long sharedBytes = ProcessMemory.readFromProcess().getWorkerBytes();
+    var configured = options.workerMemory;
     return new WorkerConfig(
         getDataDirectory().toAbsolutePath().normalize().resolve("script"),
         options.handlerTimeout,
         ActorConfig.createDefault().quarantineDuration(),
-        options.workerMemory == null
-            ? Math.clamp(budgetBytes / 2 / getShardCount(), 256L << 20, 2L << 30)
-            : options.workerMemory.bytes(),
+        configured == null ? sharedBytes : configured.bytes(),
+        configured == null
+            ? Math.max(ProcessMemory.MIN_WORKER_BYTES, sharedBytes / getShardCount())
+            : configured.bytes(),
         applicationEnvironment.listVariables());
   }
 

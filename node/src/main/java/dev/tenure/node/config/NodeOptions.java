@@ -292,8 +292,9 @@ public final class NodeOptions {
       names = "--worker-memory",
       paramLabel = "SIZE",
       description =
-          "The most memory of one worker of a TypeScript application. Without it: half of the"
-              + " node's budget, divided by --shards, from 256MiB to 2GiB.")
+          "The most memory of one worker of a TypeScript application. Without it, the workers"
+              + " share half of the node's budget, or half of the memory outside the heap up to"
+              + " 4GiB if that is more.")
   @Nullable ByteSize workerMemory;
 
   @Option(

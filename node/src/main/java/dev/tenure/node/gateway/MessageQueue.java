@@ -20,6 +20,7 @@ final class MessageQueue {
   static final int MAX_CHUNK_BYTES = 2 * OutputSocket.CHUNK_BYTES + MAX_HEADER_BYTES;
 
   private static final int FINAL_FRAGMENT = 0x80;
+  private static final int CONTINUATION_OPCODE = 0;
   private static final int TEXT_OPCODE = 1;
   private static final int BINARY_OPCODE = 2;
 
@@ -121,8 +122,16 @@ final class MessageQueue {
       remainingBatchBytes = head.isPlain() ? head.getLength() : measureBatch();
     }
     remainingMessageBytes = Math.min(remainingBatchBytes, maxMessageBytes);
-    int opcode = head.getType() == EncodedFrame.PLAIN_TEXT ? TEXT_OPCODE : BINARY_OPCODE;
-    buffer.put((byte) (FINAL_FRAGMENT | opcode));
+    buffer.put(
+        (byte)
+            switch (head.getType()) {
+              case EncodedFrame.PLAIN_TEXT -> FINAL_FRAGMENT | TEXT_OPCODE;
+              case EncodedFrame.FIRST_TEXT_FRAGMENT -> TEXT_OPCODE;
+              case EncodedFrame.FIRST_FRAGMENT -> BINARY_OPCODE;
+              case EncodedFrame.MIDDLE_FRAGMENT -> CONTINUATION_OPCODE;
+              case EncodedFrame.LAST_FRAGMENT -> FINAL_FRAGMENT | CONTINUATION_OPCODE;
+              default -> FINAL_FRAGMENT | BINARY_OPCODE;
+            });
     if (remainingMessageBytes < 126) {
       buffer.put((byte) remainingMessageBytes);
     } else if (remainingMessageBytes <= 0xffff) {

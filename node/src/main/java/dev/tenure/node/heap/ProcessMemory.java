@@ -9,6 +9,11 @@ import java.lang.management.ManagementFactory;
  * @param processBytes the machine's memory, the container's limit or {@link #LIMIT_PROPERTY}
  */
 public record ProcessMemory(long maxHeapBytes, long processBytes) {
+  public static final long MIN_WORKER_BYTES = 256 << 20;
+
+  /** The machine's other memory may belong to other programs. */
+  private static final long MAX_SPARE_WORKER_BYTES = 4L << 30;
+
   /** A system property that lowers {@code processBytes}, for tests that have no container. */
   private static final String LIMIT_PROPERTY = "tenure.processMemoryBytes";
 
@@ -43,6 +48,16 @@ public record ProcessMemory(long maxHeapBytes, long processBytes) {
         (processBytes - getUsableHeapBytes() - NATIVE_BYTES) / 2,
         getBudgetBytes() / 16,
         getBudgetBytes() / 4);
+  }
+
+  /**
+   * Returns what the workers of a TypeScript application share: half of the budget, or the half of
+   * what the heap leaves that sockets do not get.
+   */
+  public long getWorkerBytes() {
+    long spareBytes = (processBytes - getUsableHeapBytes() - NATIVE_BYTES) / 2;
+    return Math.max(
+        getBudgetBytes() / 2, Math.clamp(spareBytes, MIN_WORKER_BYTES, MAX_SPARE_WORKER_BYTES));
   }
 
   long getUsableHeapBytes() {

@@ -9,12 +9,14 @@ import dev.tenure.api.Storage;
 import dev.tenure.core.object.script.ScriptCommit;
 import dev.tenure.core.object.script.ScriptCommit.Target;
 import dev.tenure.core.object.script.ScriptHost;
+import dev.tenure.core.session.LargeMessage;
 import dev.tenure.core.session.endpoint.PlainMessage;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -28,15 +30,17 @@ final class CommitDecoder {
   private static final int DEFAULT_REFUSAL_STATUS = 400;
 
   private final Frame frame;
+  private final LongFunction<LargeMessage.Source> sourcesBySocket;
   private long byteCount = OPERATION_OVERHEAD_BYTES;
 
-  private CommitDecoder(Frame frame) {
+  private CommitDecoder(Frame frame, LongFunction<LargeMessage.Source> sourcesBySocket) {
+    this.sourcesBySocket = sourcesBySocket;
     this.frame = frame;
   }
 
   /** Returns the transaction, and then one commit for each result of an earlier event. */
-  static List<ScriptCommit> decode(JsonNode message, Frame frame) {
-    var decoder = new CommitDecoder(frame);
+  static List<ScriptCommit> decode(JsonNode message, Frame frame, LongFunction<LargeMessage.Source> sourcesBySocket) {
+    var decoder = new CommitDecoder(frame, sourcesBySocket);
     var operations = new ArrayList<Consumer<Target>>();
     message.path("ops").forEach(operation -> operations.add(decoder.readOperation(operation)));
     long eventId = message.path("event").longValue(ScriptCommit.NO_EVENT);
@@ -48,7 +52,7 @@ final class CommitDecoder {
       if (finishedId == eventId) {
         ownResult = decoder.readResult(result);
       } else {
-        var other = new CommitDecoder(frame);
+        var other = new CommitDecoder(frame, sourcesBySocket);
         commits.add(
             new ScriptCommit(
                 finishedId, List.of(), other.readResult(result), 0, isBusy, other.byteCount));
@@ -132,6 +136,12 @@ final class CommitDecoder {
               });
       case "broadcast" -> createBroadcast(readBytes(first), second, operation.path(3));
       case "send" -> createSend(first, second);
+      case "sendLarge" -> {
+        long id = first.longValue();
+        boolean isText = operation.required(3).booleanValue();
+        var large = new LargeMessage(isText, second.longValue(), sourcesBySocket.apply(id));
+        yield target -> target.sendLargeMessage(id, large);
+      }
       default -> onSocket(first, readSocketOperation(name, second, operation.path(3)));
     };
   }

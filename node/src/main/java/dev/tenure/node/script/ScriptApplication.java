@@ -35,6 +35,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,8 +83,7 @@ public final class ScriptApplication {
   public ApplicationJar start(MemoryBudget memory) throws IOException {
     FileOperations.deleteRecursively(config.directory());
     deploy();
-    var reservation = new Reservation(memory, MemoryPurpose.SCRIPT);
-    ThreadClass.BACKGROUND.createThread("worker-memory", () -> countMemory(reservation)).start();
+    ThreadClass.BACKGROUND.createThread("worker-memory", () -> countMemory(memory)).start();
     return getArchive();
   }
 
@@ -214,13 +214,17 @@ public final class ScriptApplication {
                     objectId, objectKey, request, (outcome, _) -> callback.accept(outcome)));
   }
 
-  private void countMemory(Reservation reservation) {
+  private void countMemory(MemoryBudget memory) {
+    var reservation = new Reservation(memory, MemoryPurpose.SCRIPT);
     while (true) {
-      reservation.resizeTo(
+      Map<ShardWorker, Long> bytesByWorker =
           runningVersions.stream()
               .flatMap(version -> version.workers().stream())
-              .mapToLong(ShardWorker::readMemoryBytes)
-              .sum());
+              .collect(Collectors.toMap(worker -> worker, ShardWorker::readMemoryBytes));
+      long totalBytes = bytesByWorker.values().stream().mapToLong(Long::longValue).sum();
+      bytesByWorker.forEach((worker, bytes) -> worker.updateMemoryLimit(totalBytes - bytes));
+      // Workers get more than half of the budget only from memory outside the heap.
+      reservation.resizeTo(Math.min(totalBytes, memory.getLimitBytes() / 2));
       LockSupport.parkNanos(MEMORY_SAMPLE_INTERVAL.toNanos());
     }
   }

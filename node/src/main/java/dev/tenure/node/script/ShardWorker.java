@@ -6,6 +6,7 @@ import dev.tenure.core.object.script.ScriptCommit;
 import dev.tenure.core.object.script.ScriptEvent;
 import dev.tenure.core.object.script.ScriptHost;
 import dev.tenure.core.port.Scheduler;
+import dev.tenure.core.session.LargeMessage;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.storage.state.StateSnapshot;
@@ -42,6 +43,9 @@ final class ShardWorker implements ScriptHost {
   /** The states of idle instances are dropped above this part of a worker's memory. */
   private static final int STATE_MEMORY_DIVISOR = 3;
 
+  /** A worker learns of its limit when that has changed by this part. */
+  private static final int LIMIT_STEP_DIVISOR = 32;
+
   /** How long a replaced version's requests and timers may go on. */
   private static final Duration RETIREMENT_TIMEOUT = Duration.ofSeconds(10);
 
@@ -77,6 +81,7 @@ final class ShardWorker implements ScriptHost {
   private long exitCount;
   private long lastId;
   private long stateBytes;
+  private long limitBytes;
 
   ShardWorker(WorkerConfig config, int shardIndex, Scheduler scheduler, Invoker invoker) {
     this.config = config;
@@ -95,6 +100,18 @@ final class ShardWorker implements ScriptHost {
   long readMemoryBytes() {
     WorkerProcess current = process;
     return current == null ? 0 : current.readGrowthBytes();
+  }
+
+  /** Lowers the limit by {@code otherBytes}, which the node's other workers hold. Thread: any. */
+  void updateMemoryLimit(long otherBytes) {
+    long newBytes = Math.max(config.assuredMemoryBytes(), config.maxMemoryBytes() - otherBytes);
+    scheduler.execute(
+        () -> {
+          if (isReady && Math.abs(newBytes - limitBytes) > limitBytes / LIMIT_STEP_DIVISOR) {
+            limitBytes = newBytes;
+            send("limit", "byteCount", newBytes, _ -> {});
+          }
+        });
   }
 
   /** Ends the instances of {@code objects} as soon as they are not busy. Thread: any. */
@@ -182,7 +199,7 @@ final class ShardWorker implements ScriptHost {
   }
 
   private void dropIdleInstances() {
-    long excessBytes = stateBytes - config.maxMemoryBytes() / STATE_MEMORY_DIVISOR;
+    long excessBytes = stateBytes - limitBytes / STATE_MEMORY_DIVISOR;
     var dropped = new ArrayList<WorkerInstance>();
     for (var oldest = instances.values().iterator(); excessBytes > 0 && oldest.hasNext(); ) {
       WorkerInstance instance = oldest.next();
@@ -213,6 +230,7 @@ final class ShardWorker implements ScriptHost {
               return true;
             }));
     process = started;
+    limitBytes = config.maxMemoryBytes();
     scheduler.schedule(
         START_TIMEOUT.toNanos(),
         () -> {
@@ -227,15 +245,9 @@ final class ShardWorker implements ScriptHost {
       return;
     }
     WorkerInstance guilty = instances.get(exit.guiltyGeneration());
-    LOG.warn(
-        "Restarting {} of the application: {}; quarantined={}",
-        name,
-        exit.message(),
-        guilty == null ? "none" : guilty.objectId);
+    LOG.warn("Restarting {} of the application: {}", name, exit.message());
     if (guilty != null) {
-      long nowMillis = scheduler.getWallMillis();
-      quarantineEndMillis.values().removeIf(endMillis -> endMillis <= nowMillis);
-      quarantineEndMillis.put(guilty.objectId, nowMillis + config.quarantineDuration().toMillis());
+      quarantineObject(guilty.objectId, exit.message());
     }
     long delayNanos = isReady ? 0 : RESTART_DELAY.toNanos();
     process = null;
@@ -250,6 +262,13 @@ final class ShardWorker implements ScriptHost {
         .forEach(call -> call.completeExceptionally(new IllegalStateException(exit.message())));
     calls.clear();
     scheduler.schedule(delayNanos, this::startProcess);
+  }
+
+  private void quarantineObject(ObjectId objectId, String reason) {
+    LOG.warn("Quarantining {}: {}", objectId, reason);
+    long nowMillis = scheduler.getWallMillis();
+    quarantineEndMillis.values().removeIf(endMillis -> endMillis <= nowMillis);
+    quarantineEndMillis.put(objectId, nowMillis + config.quarantineDuration().toMillis());
   }
 
   private void send(String type, String idName, long id, Consumer<FrameWriter> properties) {
@@ -293,19 +312,26 @@ final class ShardWorker implements ScriptHost {
         yield this::handleReady;
       }
       case "commit" -> {
-        List<ScriptCommit> commits = CommitDecoder.decode(message, frame);
+        List<ScriptCommit> commits = CommitDecoder.decode(message, frame, socketId -> createMessageSource(message, socketId));
         yield onInstance(message, instance -> instance.handleCommits(commits));
       }
       case "abort" -> {
-        var loss = new Loss(message.path("message").asString(""), !message.has("repeatsEvents"));
-        yield onInstance(message, instance -> instance.end(loss));
+        var loss = new Loss(message.path("message").asString(""), !message.required("repeatsEvents").booleanValue());
+        yield onInstance(
+            message,
+            instance -> {
+              if (message.path("isGuilty").booleanValue(false)) {
+                quarantineObject(instance.objectId, loss.message());
+              }
+              instance.end(loss);
+            });
       }
       case "invoke" -> {
         long id = message.required("id").longValue();
         ScriptRequest request = ScriptRequest.read(message.required("request"), frame);
         yield () -> invokeObject(id, message, request);
       }
-      case "fetched", "authorized" -> {
+      case "fetched", "authorized", "fragment" -> {
         long id = message.required("id").longValue();
         yield () -> {
           CompletableFuture<Answer> call = calls.remove(id);
@@ -315,6 +341,32 @@ final class ShardWorker implements ScriptHost {
         };
       }
       default -> throw new IllegalArgumentException("unknown message type: " + type);
+    };
+  }
+
+  /** The content ends with the instance that has made {@code commit}. */
+  private LargeMessage.Source createMessageSource(JsonNode commit, long socketId) {
+    long generation = commit.required("g").longValue();
+    return (byteCount, callback) -> {
+      if (!instances.containsKey(generation)) {
+        scheduler.defer(() -> callback.accept(null));
+        return;
+      }
+      Consumer<FrameWriter> request =
+          frame ->
+              frame
+                  .getJson()
+                  .writeNumberProperty("g", generation)
+                  .writeNumberProperty("socket", socketId)
+                  .writeNumberProperty("byteCount", byteCount);
+      var _ =
+          call("read", request)
+              .whenComplete(
+                  (answer, _) -> {
+                    JsonNode body = answer == null ? null : answer.message().get("body");
+                    byte[] fragment = body == null ? null : answer.frame().copyBytes(body);
+                    scheduler.execute(() -> callback.accept(fragment));
+                  });
     };
   }
 

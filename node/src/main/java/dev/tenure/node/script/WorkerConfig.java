@@ -9,7 +9,8 @@ import java.util.Map;
  *
  * @param directory holds the bundle's files, and is replaced at each start
  * @param timeout for one uninterrupted run of the application's code
- * @param maxMemoryBytes the resident memory of one worker
+ * @param maxMemoryBytes the resident memory of one worker, less what the others hold
+ * @param assuredMemoryBytes what a worker may use whatever the others hold
  * @param variables the application's settings and secrets
  */
 public record WorkerConfig(
@@ -17,8 +18,9 @@ public record WorkerConfig(
     Duration timeout,
     Duration quarantineDuration,
     long maxMemoryBytes,
+    long assuredMemoryBytes,
     Map<String, String> variables) {
   WorkerConfig withDirectory(Path other) {
-    return new WorkerConfig(other, timeout, quarantineDuration, maxMemoryBytes, variables);
+    return new WorkerConfig(other, timeout, quarantineDuration, maxMemoryBytes, assuredMemoryBytes, variables);
   }
 }

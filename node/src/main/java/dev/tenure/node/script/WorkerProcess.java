@@ -152,6 +152,7 @@ final class WorkerProcess {
       builder.environment().keySet().removeIf(key -> key.matches("(AWS|TENURE)_.*"));
       Process started = builder.start();
       process = started;
+      preferForOutOfMemoryKill(started);
       if (killReason != null) {
         started.destroyForcibly();
       }
@@ -161,6 +162,15 @@ final class WorkerProcess {
       Files.deleteIfExists(link);
       Files.deleteIfExists(socket);
       Files.delete(socketDirectory);
+    }
+  }
+
+  /** If the machine runs out of memory, Linux then ends a worker instead of the node. */
+  private void preferForOutOfMemoryKill(Process started) {
+    try {
+      Files.writeString(Path.of("/proc/" + started.pid(), "oom_score_adj"), "1000");
+    } catch (IOException e) {
+      LOG.debug("Cannot set oom_score_adj of {}", name, e);
     }
   }
 

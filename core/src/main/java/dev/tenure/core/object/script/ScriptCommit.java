@@ -4,6 +4,7 @@ import dev.tenure.api.Connection;
 import dev.tenure.api.ObjectContext;
 import dev.tenure.api.RefusedException;
 import dev.tenure.api.Response;
+import dev.tenure.core.session.LargeMessage;
 import dev.tenure.core.session.endpoint.PlainMessage;
 import java.util.List;
 import java.util.function.Consumer;
@@ -35,6 +36,9 @@ public record ScriptCommit(
 
     /** Sends one copy of {@code message} to those connections that are open. */
     void sendMessage(long[] connectionIds, PlainMessage message);
+
+    /** Does nothing if the plain connection is closed. */
+    void sendLargeMessage(long connectionId, LargeMessage message);
 
     /** Replaces bytes inside the existing value of {@code key}. */
     void overwriteValue(String key, long offset, byte[] bytes);

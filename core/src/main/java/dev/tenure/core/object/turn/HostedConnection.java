@@ -7,6 +7,7 @@ import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.api.Request;
 import dev.tenure.core.session.ConnectionState;
+import dev.tenure.core.session.LargeMessage;
 import dev.tenure.core.session.Session;
 import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.PlainMessage;
@@ -222,6 +223,11 @@ final class HostedConnection implements Connection {
   void sendPlainFrame(EncodedFrame frame, int addedBytes) {
     Session target = session;
     addOutput(_ -> target.sendPlainFrame(frame), addedBytes);
+  }
+
+  void sendLargeMessage(LargeMessage message) {
+    Session target = session;
+    addOutput(_ -> target.sendLargeMessage(message), 0);
   }
 
   private void addOutput(Effect effect, int byteCount) {

@@ -12,6 +12,7 @@ import dev.tenure.api.Response;
 import dev.tenure.core.object.script.ScriptCommit;
 import dev.tenure.core.object.script.ScriptEvent;
 import dev.tenure.core.object.script.ScriptHost;
+import dev.tenure.core.session.LargeMessage;
 import dev.tenure.core.session.SessionEnd;
 import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.PlainMessage;
@@ -186,7 +187,7 @@ public final class ScriptObject implements DurableObject, ScriptCommit.Target {
   @Override
   public void sendMessage(long[] connectionIds, PlainMessage message) {
     int addedBytes = message.payload().length;
-    Bytes.checkSize("the message", addedBytes, Limits.MAX_SCRIPT_MESSAGE_BYTES);
+    Bytes.checkSize("the message", addedBytes, Limits.MAX_MESSAGE_BYTES);
     EncodedFrame frame = shareFrame(EncodedFrame.wrapPlain(message));
     for (long id : connectionIds) {
       if (findConnection(id) instanceof HostedConnection connection) {
@@ -197,6 +198,13 @@ public final class ScriptObject implements DurableObject, ScriptCommit.Target {
           connection.send(message.payload());
         }
       }
+    }
+  }
+
+  @Override
+  public void sendLargeMessage(long connectionId, LargeMessage message) {
+    if (findConnection(connectionId) instanceof HostedConnection connection) {
+      connection.sendLargeMessage(message);
     }
   }
 

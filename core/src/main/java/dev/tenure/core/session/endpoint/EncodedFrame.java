@@ -30,6 +30,13 @@ public final class EncodedFrame {
 
   public static final int PLAIN_BINARY = 2;
 
+  /** The types of the fragments of one plain message, which no other output separates. */
+  public static final int FIRST_TEXT_FRAGMENT = 3;
+
+  public static final int FIRST_FRAGMENT = 4;
+  public static final int MIDDLE_FRAGMENT = 5;
+  public static final int LAST_FRAGMENT = 6;
+
   /** A holder charges a smaller frame itself, which spares the fan-out a shared counter. */
   public static final int LARGE_BYTES = 16 << 10;
 
@@ -200,7 +207,7 @@ public final class EncodedFrame {
   }
 
   public boolean isPlain() {
-    return type == PLAIN_TEXT || type == PLAIN_BINARY;
+    return type >= PLAIN_TEXT && type <= LAST_FRAGMENT;
   }
 
   public boolean isEphemeral() {

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -184,12 +185,7 @@ class ScriptObjectTest {
   void quarantinesOnlyTheObjectThatEndsItsWorker(String command) {
     runCommand(command, "increment");
     LocalNode owner = cluster.findOwner(toId(command));
-    ObjectId neighbour =
-        IntStream.range(0, 200)
-            .mapToObj(index -> toId(command + index))
-            .filter(id -> cluster.findOwner(id).equals(owner))
-            .findFirst()
-            .orElseThrow();
+    ObjectId neighbour = findObjectAt(owner, command);
     // A socket keeps the object at its owner.
     try (ObjectConnection guilty = client.connect(toId(command));
         ObjectConnection innocent = client.connect(neighbour)) {
@@ -197,10 +193,7 @@ class ScriptObjectTest {
       var response =
           CompletableFuture.supplyAsync(
               () -> cluster.sendRequest("POST", toId(command), "/", command));
-      int count = 0;
-      do {
-        assertThat(send(innocent, "increment").join().getText()).isEqualTo(String.valueOf(++count));
-      } while (!response.isDone());
+      int count = incrementUntil(innocent, response::isDone);
       assertThat(response.join().body()).contains("\"quarantined\"", "\"refused\"");
       assertThat(send(innocent, "read").join().getText()).isEqualTo(String.valueOf(count));
     }
@@ -208,6 +201,43 @@ class ScriptObjectTest {
 
     crashNode(owner);
     waitUntilCountReaches(command, 1);
+  }
+
+  @Test
+  void quarantinesAnObjectThatLeaksSlowlyAndKeepsItsWorker() {
+    try (ObjectConnection guilty = client.connect(toId("leak"))) {
+      guilty.query(new byte[0]).join();
+      LocalNode owner = cluster.findOwner(toId("leak"));
+      // Earlier tests may have left garbage, which would be resident.
+      killWorker(owner);
+      try (ObjectConnection innocent = client.connect(findObjectAt(owner, "leak"))) {
+        innocent.query(new byte[0]).join();
+        List<ProcessHandle> workers = listWorkers(owner);
+        runCommand("leak", "leak");
+
+        incrementUntil(
+            innocent,
+            () -> cluster.sendRequest("GET", toId("leak"), "/", "").body().contains("quarantined"));
+
+        assertThat(listWorkers(owner)).isEqualTo(workers);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"loop", "leak"})
+  void quarantinesNothingIfTheEntryEndsItsWorker(String route) {
+    LocalNode node = cluster.getNodes().getFirst();
+    try (ObjectConnection innocent = client.connect(findObjectAt(node, "entry-" + route))) {
+      var response = CompletableFuture.supplyAsync(() -> post(node.getUrl(), "/" + route, ""));
+
+      int count = incrementUntil(innocent, response::isDone);
+
+      assertThat(response.join().body()).contains("the entry's worker has ended");
+      assertThat(send(innocent, "read").join().getText()).isEqualTo(String.valueOf(count));
+    }
+    assertThat(post(node.getUrl(), "/", "").body()).isEqualTo("version 1");
+    assertThat(cluster.getNodes()).allMatch(LocalNode::isRunning);
   }
 
   @Test
@@ -253,7 +283,7 @@ class ScriptObjectTest {
         var socket = new PlainSocket(url, "/fetch/deployed")) {
       assertThat(socket.takeEvent()).isEqualTo("welcome");
       var isDone = new AtomicBoolean();
-      var writeCount = CompletableFuture.supplyAsync(() -> incrementUntil(writer, isDone));
+      var writeCount = CompletableFuture.supplyAsync(() -> incrementUntil(writer, isDone::get));
 
       buildVersion("'version 2'", "--base=" + first, "--percent=50");
       deploy().requireSuccess();
@@ -284,12 +314,20 @@ class ScriptObjectTest {
         () -> cluster.getNodes().stream().allMatch(node -> listWorkers(node).size() == 1));
   }
 
-  private static int incrementUntil(ObjectConnection connection, AtomicBoolean isDone) {
+  private static int incrementUntil(ObjectConnection connection, BooleanSupplier isDone) {
     int count = 0;
-    while (!isDone.get()) {
+    do {
       assertThat(send(connection, "increment").join().getText()).isEqualTo(String.valueOf(++count));
-    }
+    } while (!isDone.getAsBoolean());
     return count;
+  }
+
+  private static ObjectId findObjectAt(LocalNode owner, String namePrefix) {
+    return IntStream.range(0, 200)
+        .mapToObj(index -> toId(namePrefix + index))
+        .filter(id -> cluster.findOwner(id).equals(owner))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Replaces the bundle with one whose version is {@code expression}. */
