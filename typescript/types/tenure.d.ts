@@ -46,6 +46,12 @@ declare module 'tenure:objects' {
     setEphemeralAllowed(isAllowed: boolean): void;
   }
 
+  /** Positions, as `EPOCH.SEQUENCE`: that of the restored state, and the last before the restore. */
+  export interface Restore {
+    readonly source: string;
+    readonly previous: string;
+  }
+
   /** Refuses a socket, message, query or delivery. `code` has up to 64 of `a-z`, `0-9` and `_`. */
   export class RefusedError extends Error {
     readonly code: string;
@@ -69,6 +75,16 @@ declare module 'tenure:objects' {
     /** Must not write, and may run more than once. */
     onQuery?(connection: Connection, payload: Uint8Array): Reply | Promise<Reply>;
     onClose?(connection: Connection): void | Promise<void>;
+    /**
+     * Runs in place of `onClose` for a socket that has ended with an earlier owner, or has not resumed
+     * within 10 s. It also runs for plain sockets, whose ids a script does not otherwise see.
+     */
+    onConnectionLost?(connectionId: number): void | Promise<void>;
+    /**
+     * Runs once for each restore by an operator, on the restored storage, also without a client. No
+     * other handler runs until it has returned. If it throws, it is retried.
+     */
+    onRestore?(restore: Restore): void | Promise<void>;
     /** Applies another object's `deliver`, once and in order. Any error but a refusal retries it. */
     onDelivery?(sender: DurableObjectId, payload: Uint8Array): void | Promise<void>;
   }

@@ -74,8 +74,15 @@ async function runEsbuild(options: BuildOptions) {
   }
 }
 
-/** Writes the worker and the files that it loads. Returns the names that the main module exports. */
-export async function bundleWorker(project: Project, outputDirectory: string): Promise<string[]> {
+export interface CompiledApplication {
+  /** Those of the main module. */
+  readonly exportNames: string[];
+  /** Without the worker's runtime. */
+  readonly code: string;
+}
+
+/** Writes the worker and the files that it loads. */
+export async function bundleWorker(project: Project, outputDirectory: string): Promise<CompiledApplication> {
   const { directory, mainPath, settings, configuration } = project;
   const options: BuildOptions = {
     absWorkingDir: directory,
@@ -124,5 +131,8 @@ export async function bundleWorker(project: Project, outputDirectory: string): P
     writeFileSync(join(outputDirectory, basename(path)), contents);
   }
   copyFileSync(SQLITE_WASM_PATH, join(outputDirectory, 'sqlite3.wasm'));
-  return Object.values(application.metafile.outputs).flatMap((output) => output.exports);
+  return {
+    exportNames: Object.values(application.metafile.outputs).flatMap((output) => output.exports),
+    code: application.outputFiles.map(({ text }) => text).join(''),
+  };
 }

@@ -9,7 +9,7 @@ const PROTOCOL_VERSION = 1;
 async function buildProject(projectDirectory: string, outputDirectory: string): Promise<void> {
   const project = readProject(projectDirectory, (text) => console.error(`warning: ${text}`));
   mkdirSync(outputDirectory, { recursive: true });
-  const exportNames = await bundleWorker(project, outputDirectory);
+  const { exportNames, code } = await bundleWorker(project, outputDirectory);
   for (const className of Object.values(project.configuration.classNamesByType)) {
     if (!exportNames.includes(className)) {
       throw new Error(`${project.mainPath} does not export the class ${className}`);
@@ -26,7 +26,14 @@ async function buildProject(projectDirectory: string, outputDirectory: string): 
     });
   }
   const hasEntry = exportNames.includes('default');
-  const manifest = { protocol: PROTOCOL_VERSION, hasEntry, types: project.types };
+  const manifest = {
+    protocol: PROTOCOL_VERSION,
+    hasEntry,
+    types: project.types,
+    // These handlers cost records. A class that lacks one ignores its event.
+    handlesRestore: code.includes('onRestore'),
+    tracksConnections: code.includes('onConnectionLost'),
+  };
   writeFileSync(join(outputDirectory, 'tenure-script.json'), JSON.stringify(manifest));
 }
 

@@ -87,6 +87,8 @@ export type AsynchronousEvent =
 export type TransactionalEvent =
   | { kind: 'open'; socket: WireSocket; isResume: boolean }
   | { kind: 'send' | 'query'; socket: number; data: Bytes; principal?: Principal }
+  | { kind: 'restore'; source: string; previous: string }
+  | { kind: 'lost'; socket: number }
   | { kind: 'delivery'; sender: ObjectAddress; data: Bytes };
 
 export type ObjectEvent = { id: number } & (AsynchronousEvent | TransactionalEvent);

@@ -99,6 +99,8 @@ export class Instance implements InstanceParts {
         case 'open':
         case 'send':
         case 'query':
+        case 'restore':
+        case 'lost':
         case 'delivery': {
           this.#runTransaction(event.id, event, blob);
           return;
@@ -235,6 +237,13 @@ export class Instance implements InstanceParts {
   }
 
   #callTransactionalHandler(event: TransactionalEvent, blob: FrameBlob): unknown {
+    if (event.kind === 'restore' || event.kind === 'lost') {
+      const [name, argument] =
+        event.kind === 'lost'
+          ? ['onConnectionLost', event.socket]
+          : ['onRestore', { source: event.source, previous: event.previous }];
+      return this.#object instanceof TenureObject ? this.#findHandler(name)?.(argument) : undefined;
+    }
     if (!(this.#object instanceof TenureObject)) {
       throw new RefusedError(
         'unsupported',

@@ -7,6 +7,7 @@ import {
   type AccessRequest,
   type Connection,
   type Principal,
+  type Restore,
 } from 'tenure:objects';
 
 interface Env {
@@ -60,6 +61,17 @@ export class Counter extends TenureObject<Env> {
       case 'release':
         retainedArrays.length = 0;
         return '';
+      case 'fill':
+        this.ctx.storage.sql.exec(`
+          CREATE VIRTUAL TABLE IF NOT EXISTS notes USING fts5(text);
+          WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < 500)
+          INSERT INTO notes SELECT '${argument} ' || hex(randomblob(100)) FROM numbers;
+          DELETE FROM notes WHERE rowid % 5 = 0`);
+        return this.#increment();
+      case 'search':
+        return this.#searchNotes(argument);
+      case 'events':
+        return this.#listEvents().join();
       case 'leak':
         setInterval(() => this.#leakedArrays.push(new Uint8Array(1 << 20).fill(1)), 10);
         return '';
@@ -118,6 +130,25 @@ export class Counter extends TenureObject<Env> {
 
   override onDelivery(_sender: DurableObjectId, payload: Uint8Array): void {
     this.runCommand(decoder.decode(payload));
+  }
+
+  override onRestore({ source }: Restore): void {
+    this.ctx.storage.kv.put('events', [...this.#listEvents(), `restored ${source}`]);
+  }
+
+  override onConnectionLost(): void {
+    this.ctx.storage.kv.put('events', [...this.#listEvents(), 'lost']);
+  }
+
+  #listEvents(): string[] {
+    return this.ctx.storage.kv.get('events') ?? [];
+  }
+
+  /** Returns the count, the result of SQLite's check of all pages, and the number of matches. */
+  #searchNotes(word: string): string {
+    const queries = ['PRAGMA quick_check', `SELECT count(*) FROM notes('${word}')`];
+    const rows = queries.flatMap((query) => [...this.ctx.storage.sql.exec(query).raw<(string | number)[]>()]);
+    return [this.#readCount(), ...rows.flat()].join(' ');
   }
 
   #increment(): string {

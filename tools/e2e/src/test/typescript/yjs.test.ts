@@ -190,7 +190,7 @@ test('syncs newcomers to a document of 70 MB that the Java example has stored', 
   });
   author.getText('text').insert(0, 'Title', { bold: true });
   for (let index = 0; index < 35; index++) {
-    author.getMap('files').set(`file-${index}`, randomBytes(2_000_000));
+    author.getMap('files').set(`file-${index}`, new Uint8Array(randomBytes(2_000_000)));
   }
   const exported = JSON.parse(readFileSync(JAVA_EXPORT_PATH, 'utf8')) as object;
   const exportPath = join(cluster.directory, 'huge.jsonl');
@@ -219,7 +219,7 @@ test('has an update wholly or not at all after each of its transactions', async 
   const { position } = await cluster.locateObject('yjs/parts');
   const [epoch = 0, firstSequence = 0] = position?.split('.').map(Number) ?? [];
   const file = randomBytes(9_000_000);
-  author.doc.getMap('files').set('file', file);
+  author.doc.getMap('files').set('file', new Uint8Array(file));
   await waitUntilEqual(author, observer);
   [author, observer].forEach((provider) => provider.disconnect());
   const expectFile = (document: Y.Doc) => {

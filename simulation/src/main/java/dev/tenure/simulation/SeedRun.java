@@ -1,6 +1,7 @@
 package dev.tenure.simulation;
 
 import dev.tenure.core.CoreConfig;
+import dev.tenure.core.object.model.TypeOptions;
 import dev.tenure.simulation.check.Checker;
 import dev.tenure.simulation.fault.FaultInjector;
 import dev.tenure.simulation.fault.LastingFault;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * the faults have ended, every client must be answered and the fleet must become quiescent.
  */
 public final class SeedRun {
+  /** From this seed on, the objects are scripts in a simulated worker. */
+  public static final long FIRST_SCRIPT_SEED = 1_000_000_000;
+
   private static final List<Integer> NODE_COUNTS = List.of(1, 2, 2, 3, 3, 3, 3, 3, 4, 4, 5, 0);
   private static final List<Integer> SHARD_COUNTS = List.of(1, 2, 2, 3, 4);
   private static final int MAX_NODE_COUNT = 9;
@@ -56,7 +60,7 @@ public final class SeedRun {
     var world = new World(seed, traceOutput);
     Throwable failure = null;
     try {
-      runPhases(world, drawCpuUtilization(seed));
+      runPhases(world, drawCpuUtilization(seed), seed >= FIRST_SCRIPT_SEED);
     } catch (AssertionError | RuntimeException e) {
       failure = e;
     }
@@ -74,12 +78,14 @@ public final class SeedRun {
     return Math.max(0, new SplittableRandom(~seed).nextDouble(-0.5, 1));
   }
 
-  private static void runPhases(World world, double cpuUtilization) {
+  private static void runPhases(World world, double cpuUtilization, boolean runsScript) {
     boolean isBeyondBudget = world.drawChance(BEYOND_BUDGET_SHARE);
     CoreConfig config =
         SimulationConfigs.drawConfig(world, isBeyondBudget ? SHORT_GRACE : LONG_GRACE);
     world.trace("run", config::toString);
-    var cluster = new SimulatedCluster(world, config);
+    TypeOptions scriptOptions =
+        runsScript ? new TypeOptions(List.of(), true, world.drawChance(0.1)) : null;
+    var cluster = new SimulatedCluster(world, config, scriptOptions);
     Fleet fleet = cluster.getFleet();
     Checker checker = cluster.getChecker();
     if (isBeyondBudget) {
@@ -90,6 +96,9 @@ public final class SeedRun {
     fleet.setMemoryBudgetBytes(world.drawElement(List.of(512L << 10, 2L << 20, 1L << 30)));
     addNodes(fleet);
     var workload = new Workload(fleet, checker);
+    if (runsScript) {
+      workload.restrictToScriptCommands();
+    }
     if (!isBeyondBudget && fleet.getNodes().size() >= 3 && world.drawChance(LASTING_FAULT_SHARE)) {
       runWithLastingFault(cluster, workload);
       return;

@@ -5,6 +5,7 @@ import dev.tenure.core.CoreConfig;
 import dev.tenure.core.cluster.ClusterConfig;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.object.actor.Application;
+import dev.tenure.core.object.model.TypeOptions;
 import dev.tenure.simulation.check.BucketInvariant;
 import dev.tenure.simulation.check.Checker;
 import dev.tenure.simulation.check.Command;
@@ -17,6 +18,7 @@ import dev.tenure.simulation.port.BucketFaults;
 import dev.tenure.simulation.port.World;
 import dev.tenure.simulation.workload.HttpClient;
 import dev.tenure.simulation.workload.Ledger;
+import dev.tenure.simulation.workload.ScriptLedger;
 import dev.tenure.simulation.workload.SocketClient;
 import java.io.PrintStream;
 import java.time.Duration;
@@ -26,6 +28,7 @@ import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Fleet} that runs the {@link Ledger} under the {@link Checker}, with the steps that
@@ -42,9 +45,16 @@ public final class SimulatedCluster {
   private final World world;
   private final Checker checker;
   private final Fleet fleet;
+  private final @Nullable TypeOptions scriptOptions;
   private int clientCount;
 
   SimulatedCluster(World world, CoreConfig config) {
+    this(world, config, null);
+  }
+
+  /** With {@code scriptOptions}, the objects are scripts. */
+  SimulatedCluster(World world, CoreConfig config, @Nullable TypeOptions scriptOptions) {
+    this.scriptOptions = scriptOptions;
     var bucket = BucketInvariant.createCheckedStore(world);
     this.world = world;
     checker = new Checker(world, bucket);
@@ -58,8 +68,13 @@ public final class SimulatedCluster {
   }
 
   public static SimulatedCluster startNodes(int nodeCount, long seed, CoreConfig config) {
+    return startNodes(nodeCount, seed, config, null);
+  }
+
+  static SimulatedCluster startNodes(
+      int nodeCount, long seed, CoreConfig config, @Nullable TypeOptions scriptOptions) {
     PrintStream traceOutput = Boolean.getBoolean("tenure.simulation.trace") ? System.out : null;
-    var cluster = new SimulatedCluster(new World(seed, traceOutput), config);
+    var cluster = new SimulatedCluster(new World(seed, traceOutput), config, scriptOptions);
     for (int index = 0; index < nodeCount; index++) {
       cluster.fleet.addNode("zone-" + index % 3);
     }
@@ -196,8 +211,11 @@ public final class SimulatedCluster {
 
   /** Like {@link #checkFinalState}, within the time that a fleet without faults may need. */
   void checkQuiescence(boolean expectsWakeUps) {
+    // The wake-up that looks for lost connections is due after 10 minutes.
+    Duration timeout =
+        scriptOptions != null && scriptOptions.tracksConnections() ? TIMEOUT : QUIESCENCE_TIMEOUT;
     new QuiescenceCheck(fleet, checker, expectsWakeUps)
-        .waitAndCheck(() -> QUIESCENCE_TIMEOUT.plus(getRecoveryTimeout()));
+        .waitAndCheck(() -> timeout.plus(getRecoveryTimeout()));
   }
 
   /**
@@ -219,10 +237,13 @@ public final class SimulatedCluster {
   }
 
   private Application createApplication(UUID processId) {
-    getNodes().stream()
-        .map(SimulatedNode::getDirectory)
-        .filter(directory -> directory.getProcessIds().contains(processId))
-        .forEach(directory -> checker.recordProcess(processId, directory.getJournal()));
-    return Ledger.createApplication(checker, processId);
+    List<SimulatedNode> owners =
+        getNodes().stream()
+            .filter(node -> node.getDirectory().getProcessIds().contains(processId))
+            .toList();
+    owners.forEach(node -> checker.recordProcess(processId, node.getDirectory().getJournal()));
+    return scriptOptions != null
+        ? ScriptLedger.createApplication(world, checker, processId, scriptOptions, owners.getFirst()::getLoop)
+        : Ledger.createApplication(checker, processId);
   }
 }

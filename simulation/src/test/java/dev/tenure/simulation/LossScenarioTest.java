@@ -8,6 +8,7 @@ import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.cluster.recovery.AbandonedDisks;
 import dev.tenure.core.object.ownership.ActivationConfig;
 import dev.tenure.core.storage.history.HistoryConfig;
+import dev.tenure.core.object.model.TypeOptions;
 import dev.tenure.simulation.check.Command;
 import dev.tenure.simulation.check.Observation;
 import dev.tenure.simulation.fleet.DataDirectory;
@@ -23,6 +24,8 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 /** Beyond the fault budget: R10, R11, and what R13 and R15 mean after a loss. */
 class LossScenarioTest {
@@ -103,6 +106,34 @@ class LossScenarioTest {
     Observation read = cluster.read(OBJECT_ID);
     assertThat(read.execution()).isEqualTo(write.execution());
     assertThat(read.position().epoch()).isGreaterThan(write.position().epoch());
+  }
+
+  /** The script checks that its database agrees with its keys, also in its cached copy. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void appliesSalvagedPagesOnlyToADatabaseThatHasNotDiverged(boolean diverges) {
+    CoreConfig config = SimulationConfigs.createDefaultConfig(GRACE);
+    var cluster = SimulatedCluster.startNodes(3, SEED, config, TypeOptions.NONE);
+    Observation stored = cluster.writeAndWaitForAck(OBJECT_ID);
+    cluster.waitUntil("the write is in the bucket", () -> cluster.isInBucket(stored));
+    cluster.startBucketOutage();
+    cluster.writeAndWaitForAck(OBJECT_ID);
+    Observation lost = cluster.writeAndWaitForAck(OBJECT_ID);
+    cluster.runFor(Duration.ofSeconds(1));
+    DataDirectory lateDisk = replaceAllDisks(cluster).getFirst();
+    assertThat(cluster.read(OBJECT_ID).execution()).isEqualTo(stored.execution());
+    // It keeps the instance, with its copy of the page, until the salvage arrives.
+    SocketClient socket = cluster.connectSocket(OBJECT_ID);
+    Observation expected = diverges ? cluster.writeAndWaitForAck(socket) : lost;
+
+    startNodeOn(cluster, lateDisk);
+    cluster.waitUntil("the lost writes are salvaged", () -> cluster.isInBucket(lost));
+    cluster.runFor(Duration.ofMinutes(1));
+
+    assertThat(cluster.writeAndWaitForAck(socket).execution().getParent())
+        .isEqualTo(expected.execution());
+    socket.close();
+    cluster.checkFinalState();
   }
 
   @Test

@@ -39,6 +39,17 @@ class RandomSeedsTest {
   }
 
   @Test
+  void everySeedWithScriptsKeepsThePromises() {
+    int threadCount = Runtime.getRuntime().availableProcessors();
+    SeedBatch batch =
+        SeedBatch.run(SeedRun.FIRST_SCRIPT_SEED, Math.max(100, SEED_COUNT / 8), threadCount, 5);
+
+    assertThat(batch.getFailures()).as("replay with bin/simulate replay SEED").isEmpty();
+    assertThat(batch.getSeedCountsByEvent())
+        .containsKeys("script_lost_with_commits", "script_reset", "simulated_restore");
+  }
+
+  @Test
   void aSeedReplaysExactlyWithOrWithoutATrace() {
     var digests = new HashSet<Long>();
     var trace = new PrintStream(OutputStream.nullOutputStream());

@@ -3,6 +3,7 @@ package dev.tenure.node.script;
 import dev.tenure.api.Codec;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.Sha256;
+import dev.tenure.core.object.model.TypeOptions;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import java.util.HexFormat;
@@ -37,6 +38,7 @@ public record Bundle(Code base, @Nullable Code candidate, int candidatePercent) 
       String digest,
       SortedMap<String, byte[]> files,
       SortedMap<String, String> accessByType,
+      TypeOptions options,
       boolean hasEntry) {}
 
   /** Throws {@link IllegalArgumentException} if {@code entries} are no bundle for this node. */
@@ -56,6 +58,9 @@ public record Bundle(Code base, @Nullable Code candidate, int candidatePercent) 
       throw new IllegalArgumentException(
           "a change of the types or their access needs a restart: %s becomes %s"
               .formatted(running.accessByType(), next.accessByType()));
+    } else if (!running.options().equals(next.options())) {
+      throw new IllegalArgumentException(
+          "adding the first or removing the last onRestore or onConnectionLost needs a restart");
     }
   }
 
@@ -101,6 +106,11 @@ public record Bundle(Code base, @Nullable Code candidate, int candidatePercent) 
     var content = new ByteWriter();
     files.forEach((name, bytes) -> content.writeString(name).writeBytes(bytes));
     String digest = HexFormat.of().formatHex(Sha256.computeDigest(content.toByteArray()));
-    return new Code(digest, files, accessByType, manifest.path("hasEntry").booleanValue(false));
+    var options =
+        new TypeOptions(
+            List.of(),
+            manifest.path("handlesRestore").booleanValue(false),
+            manifest.path("tracksConnections").booleanValue(false));
+    return new Code(digest, files, accessByType, options, manifest.path("hasEntry").booleanValue(false));
   }
 }

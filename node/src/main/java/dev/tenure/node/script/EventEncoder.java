@@ -100,6 +100,12 @@ final class EventEncoder {
           writeCall(frame, "send", socketId, principal, payload);
       case ScriptEvent.Query(long socketId, Principal principal, byte[] payload) ->
           writeCall(frame, "query", socketId, principal, payload);
+      case ScriptEvent.Restored(var restore) ->
+          json.writeString("restore")
+              .writeStringProperty("source", restore.source().toString())
+              .writeStringProperty("previous", restore.previous().toString());
+      case ScriptEvent.ConnectionLost(long socketId) ->
+          json.writeString("lost").writeNumberProperty("socket", socketId);
       case ScriptEvent.Delivery(ObjectId sender, byte[] payload) -> {
         writeObjectId(json.writeString("delivery").writeObjectPropertyStart("sender"), sender);
         json.writeEndObject();

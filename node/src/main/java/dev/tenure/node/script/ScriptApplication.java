@@ -177,7 +177,7 @@ public final class ScriptApplication {
         .map(
             type ->
                 new ObjectDefinition(
-                    type.getKey(), 1, factory, createAccessRule(type.getValue()), null))
+                    type.getKey(), 1, factory, createAccessRule(type.getValue()), null, code.options()))
         .toList();
   }
 
@@ -216,6 +216,8 @@ public final class ScriptApplication {
 
   private void countMemory(MemoryBudget memory) {
     var reservation = new Reservation(memory, MemoryPurpose.SCRIPT);
+    // What the limit allows beyond half of the budget is memory that the heap does not use.
+    double budgetShare = Math.min(1, memory.getLimitBytes() / 2.0 / config.maxMemoryBytes());
     while (true) {
       Map<ShardWorker, Long> bytesByWorker =
           runningVersions.stream()
@@ -223,8 +225,7 @@ public final class ScriptApplication {
               .collect(Collectors.toMap(worker -> worker, ShardWorker::readMemoryBytes));
       long totalBytes = bytesByWorker.values().stream().mapToLong(Long::longValue).sum();
       bytesByWorker.forEach((worker, bytes) -> worker.updateMemoryLimit(totalBytes - bytes));
-      // Workers get more than half of the budget only from memory outside the heap.
-      reservation.resizeTo(Math.min(totalBytes, memory.getLimitBytes() / 2));
+      reservation.resizeTo((long) (totalBytes * budgetShare));
       LockSupport.parkNanos(MEMORY_SAMPLE_INTERVAL.toNanos());
     }
   }

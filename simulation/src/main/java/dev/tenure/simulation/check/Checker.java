@@ -238,6 +238,14 @@ public final class Checker {
     }
   }
 
+  /** Reports a violation that a handler has found. */
+  public void reportInHandler(String promise, String message) {
+    checkInHandler(
+        () -> {
+          throw new Violation(promise, "%s", message);
+        });
+  }
+
   /** The host catches whatever a handler throws, so a violation is thrown from the next event. */
   private void checkInHandler(Runnable check) {
     try {

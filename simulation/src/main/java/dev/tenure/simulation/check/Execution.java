@@ -2,6 +2,7 @@ package dev.tenure.simulation.check;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.storage.state.Operation;
 import dev.tenure.wire.ByteWriter;
 import java.time.Instant;
 import java.util.Arrays;
@@ -150,7 +151,10 @@ public final class Execution {
   static long hashState(Map<String, byte[]> entries) {
     long hash = 0;
     for (var entry : entries.entrySet()) {
-      hash += (entry.getKey().hashCode() * 0x9e3779b97f4a7c15L) ^ Arrays.hashCode(entry.getValue());
+      // Subscribers do not follow the pages of a database.
+      if (!entry.getKey().startsWith(Operation.DATABASE_PREFIX)) {
+        hash += (entry.getKey().hashCode() * 0x9e3779b97f4a7c15L) ^ Arrays.hashCode(entry.getValue());
+      }
     }
     return hash;
   }

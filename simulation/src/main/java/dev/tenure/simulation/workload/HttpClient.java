@@ -35,6 +35,7 @@ public final class HttpClient {
   private @Nullable Position lastPosition;
   private int commandCount;
   private boolean isBusy;
+  private boolean isScript;
 
   public HttpClient(Fleet fleet, Checker checker, String name, ObjectId objectId) {
     this.fleet = fleet;
@@ -50,6 +51,10 @@ public final class HttpClient {
   /** Restricts the nodes that later requests go to. */
   public void setNodeFilter(Predicate<SimulatedNode> filter) {
     nodeFilter = filter;
+  }
+
+  void expectScript() {
+    isScript = true;
   }
 
   /** Reads until there is an answer. */
@@ -147,7 +152,8 @@ public final class HttpClient {
           lastPosition = null;
           handleFailure(!diverged.mayHaveApplied());
         }
-
+        case InvocationResult.Failed(HostError error, _)
+            when hasTwoTransactions() && error.outcome() != REFUSED -> {}
         case InvocationResult.Failed(HostError error, _)
             when error.isRetryable()
                 || checker.getRequestedEdits().explainsError(objectId, error) ->
@@ -180,13 +186,18 @@ public final class HttpClient {
         lastPosition = answer.position();
       }
       Execution execution = checker.resolveMarker(objectId, answer.body(), answer.position());
-      var observation = new Observation(name, execution, answer.position(), expected, command);
+      var observation = new Observation(name, execution, hasTwoTransactions() ? null : answer.position(), expected, command);
       checker.recordObservation(observation);
       if (repeatCount-- > 0) {
         sendLater();
       } else {
         onAnswer.accept(observation);
       }
+    }
+
+    /** Such a request may be interrupted, and is answered at a later position than its write. */
+    private boolean hasTwoTransactions() {
+      return isScript && command != null && command.kind() == Command.Kind.SET_ALARM;
     }
 
     private void handleFailure(boolean isRefused) {

@@ -38,8 +38,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Ledger implements DurableObject {
   static final String REFUSAL_CODE = "refused";
-  private static final String TYPE = "ledger";
-  private static final int ITEM_COUNT = 7;
+  static final String TYPE = "ledger";
+  static final int ITEM_COUNT = 7;
 
   private final ObjectContext context;
   private final Checker checker;
@@ -92,7 +92,7 @@ public final class Ledger implements DurableObject {
   public void onMessage(Connection connection, Message message) {
     byte[] marker =
         message.payload().length == 0 ? readMarker() : execute(Command.decode(message.payload()));
-    message.reply(connection.isPlain() ? encodeMessage(true, marker) : marker);
+    message.reply(connection.isPlain() ? encodeMessage(true, marker, context.getPosition()) : marker);
   }
 
   @Override
@@ -166,11 +166,11 @@ public final class Ledger implements DurableObject {
         new Observation("a handler of " + context.getId(), seen, null, expected, command));
   }
 
-  private byte[] encodeMessage(boolean isReply, byte[] marker) {
+  static byte[] encodeMessage(boolean isReply, byte[] marker, Position position) {
     return new ByteWriter()
         .writeBoolean(isReply)
         .writeBytes(marker)
-        .writePosition(context.getPosition())
+        .writePosition(position)
         .toByteArray();
   }
 
@@ -187,7 +187,7 @@ public final class Ledger implements DurableObject {
     writeEntries(execution);
     execution.recordState(readEntries());
     if (execution.getId() % 3 == 0) {
-      context.broadcast(encodeMessage(false, execution.createMarker()));
+      context.broadcast(encodeMessage(false, execution.createMarker(), context.getPosition()));
     }
     switch (command.kind()) {
       case WRITE -> {}

@@ -63,6 +63,18 @@ public final class Workload {
     }
   }
 
+  /** A script has no calls and no tasks, so its alarm and its outbox take their place. */
+  public void restrictToScriptCommands() {
+    effectKinds.replaceAll(
+        kind ->
+            switch (kind) {
+              case CALL -> Command.Kind.SEND;
+              case START_TASK -> Command.Kind.SET_ALARM;
+              default -> kind;
+            });
+    httpClients.forEach(HttpClient::expectScript);
+  }
+
   public void start() {
     timer = world.schedule(world.drawNanos(1, maxGapMillis), this::start);
     if (world.drawChance(restoreRate) && !restorePoints.isEmpty()) {

@@ -21,6 +21,7 @@ import dev.tenure.core.session.ConnectionState;
 import dev.tenure.core.session.Session;
 import dev.tenure.core.session.SessionEnd;
 import dev.tenure.core.storage.history.LifecycleMarks;
+import dev.tenure.core.storage.history.RestoreNotices;
 import dev.tenure.core.storage.state.ClientWindow;
 import dev.tenure.core.storage.state.ObjectState;
 import java.util.ArrayList;
@@ -197,7 +198,7 @@ final class ScriptPipeline {
 
   /** Returns the event of {@code work} if no check of a turn would keep it from its handler. */
   private @Nullable ScriptEvent createDirectEvent(Generation current, Work work) {
-    if (getState().getSystemValue(LifecycleMarks.DELETED) != null) {
+    if (getState().getSystemValue(LifecycleMarks.DELETED) != null || current.awaitsRestore()) {
       return null;
     }
     return switch (work) {
@@ -271,6 +272,7 @@ final class ScriptPipeline {
     private long unstartedBytes;
     private long lastEventId;
     private boolean hasExclusiveEvent;
+    private boolean mayAwaitRestore = true;
 
     Generation() {
       var sockets = new ArrayList<ScriptEvent.Socket>();
@@ -325,6 +327,12 @@ final class ScriptPipeline {
           && !hasExclusiveEvent
           && unstartedCount < MAX_UNSTARTED_COUNT
           && unstartedBytes < MAX_UNSTARTED_BYTES;
+    }
+
+    /** A restore starts a new activation, so none follows once all are reported. */
+    boolean awaitsRestore() {
+      mayAwaitRestore = mayAwaitRestore && RestoreNotices.findOldest(getState()) != null;
+      return mayAwaitRestore;
     }
 
     boolean isAlarmRunning() {

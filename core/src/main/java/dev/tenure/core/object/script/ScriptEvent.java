@@ -3,6 +3,7 @@ package dev.tenure.core.object.script;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Principal;
 import dev.tenure.api.Request;
+import dev.tenure.api.Restore;
 import dev.tenure.core.session.ConnectionState;
 import dev.tenure.core.session.Session;
 import dev.tenure.core.session.SessionEnd;
@@ -37,6 +38,10 @@ public sealed interface ScriptEvent {
   record Send(long socketId, Principal principal, byte[] payload) implements ScriptEvent {}
 
   record Query(long socketId, Principal principal, byte[] payload) implements ScriptEvent {}
+
+  record Restored(Restore restore) implements ScriptEvent {}
+
+  record ConnectionLost(long socketId) implements ScriptEvent {}
 
   record Delivery(ObjectId sender, byte[] payload) implements ScriptEvent {}
 }

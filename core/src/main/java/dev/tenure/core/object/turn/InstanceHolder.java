@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Creates, migrates, activates and discards an object's application instance.
  *
- * <p>Invariant: an activated instance sees storage of its own schema version that holds no partial
+ * <p>Invariant: a handler of an activated instance sees storage of its own schema version that holds no partial
  * copy and no restore that {@code onRestore} has not handled. Thread: a turn.
  */
 final class InstanceHolder {
@@ -23,6 +23,7 @@ final class InstanceHolder {
   private final ObjectContext context;
   private @Nullable DurableObject instance;
   private boolean isActivated;
+  private boolean hasUnreportedRestore;
   private Generation generation = new Generation();
 
   /** Stands for one instance. */
@@ -38,6 +39,13 @@ final class InstanceHolder {
 
   boolean isActivated() {
     return isActivated;
+  }
+
+  /** Whether a {@link ScriptRestoreWork} has to precede the handlers of an activated instance. */
+  boolean hasUnreportedRestore() {
+    hasUnreportedRestore =
+        hasUnreportedRestore && RestoreNotices.findOldest(runtime.getState()) != null;
+    return hasUnreportedRestore;
   }
 
   boolean hasContinuations() {
@@ -79,7 +87,8 @@ final class InstanceHolder {
       return migrate(fromVersion);
     }
     Restore restore = RestoreNotices.findOldest(state);
-    if (restore != null) {
+    hasUnreportedRestore = restore != null;
+    if (restore != null && !(runtime.getDefinition().factory() instanceof ScriptObject.Factory)) {
       return reportRestore(restore);
     }
     Refusal refusal =
@@ -89,7 +98,7 @@ final class InstanceHolder {
     return refusal;
   }
 
-  private @Nullable Refusal reportRestore(Restore restore) {
+  @Nullable Refusal reportRestore(Restore restore) {
     HandlerTransaction transaction = runtime.begin(Principal.SYSTEM, false);
     Refusal refusal = runtime.invoke("onRestore", object -> object.onRestore(restore));
     if (refusal == null) {

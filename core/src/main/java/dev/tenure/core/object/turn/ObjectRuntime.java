@@ -183,15 +183,19 @@ public final class ObjectRuntime {
     } else if (isBlocked || output.getTimeMillis() < quarantineEndMillis) {
       work.refuse(this, createQuarantineRefusal());
     } else if (instanceHolder.isActivated()) {
-      runningWork = work;
-      work.run(this);
+      runningWork = instanceHolder.hasUnreportedRestore() ? ScriptRestoreWork.wrap(work) : work;
+      runningWork.run(this);
     } else {
-      Refusal refusal = instanceHolder.advanceActivation();
-      if (refusal == null) {
-        output.setFollowUp(work);
-      } else {
-        work.refuse(this, new Refusal(refusal.status(), refusal.error(), false));
-      }
+      continueAfterActivation(work, instanceHolder.advanceActivation());
+    }
+  }
+
+  /** Continues {@code work} after one step of the activation, which may have been refused. */
+  void continueAfterActivation(Work work, @Nullable Refusal refusal) {
+    if (refusal == null) {
+      output.setFollowUp(work);
+    } else {
+      work.refuse(this, new Refusal(refusal.status(), refusal.error(), false));
     }
   }
 

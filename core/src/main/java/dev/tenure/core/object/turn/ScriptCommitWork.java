@@ -8,6 +8,8 @@ import dev.tenure.core.storage.state.Operation;
 import dev.tenure.wire.ErrorCode;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Applies a script's commit, and continues the work that caused it.
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record ScriptCommitWork(
     ScriptCommit commit, @Nullable Work cause, AtomicBoolean isInstanceLost, Completion completion)
     implements Work {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ScriptCommitWork.class);
   private static final String HANDLER_NAME = "the script's transaction";
 
   /** Learns what became of a commit. Thread: the shard. */
@@ -168,7 +171,10 @@ public record ScriptCommitWork(
     var refusals = new Refusal[1];
     object.runWithCommit(
         commit, () -> refusals[0] = runtime.invoke(HANDLER_NAME, _ -> object.applyOperations()));
-    if (refusals[0] == null && marker != null) {
+    if (refusals[0] != null) {
+      LOGGER.warn(
+          "refusing a transaction of {}: {}", runtime.getObjectId(), refusals[0].error().message());
+    } else if (marker != null) {
       transaction.applyUnchecked(marker);
     }
     transaction.commit();

@@ -9,6 +9,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.api.RefusedException;
 import dev.tenure.api.Request;
 import dev.tenure.api.Response;
+import dev.tenure.api.Restore;
 import dev.tenure.core.object.script.ScriptCommit;
 import dev.tenure.core.object.script.ScriptEvent;
 import dev.tenure.core.object.script.ScriptHost;
@@ -155,6 +156,16 @@ public final class ScriptObject implements DurableObject, ScriptCommit.Target {
           SessionEnd cause = ((SocketWork.CloseHandler) getRunningWork()).cause();
           return new ScriptEvent.Close(describe((HostedConnection) connection), cause);
         });
+  }
+
+  @Override
+  public void onConnectionLost(long connectionId) {
+    handle(() -> new ScriptEvent.ConnectionLost(connectionId));
+  }
+
+  @Override
+  public void onRestore(Restore restore) {
+    handle(() -> new ScriptEvent.Restored(restore));
   }
 
   @Override

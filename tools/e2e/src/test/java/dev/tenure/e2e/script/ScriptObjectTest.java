@@ -257,20 +257,60 @@ class ScriptObjectTest {
 
   @Test
   void restoresKeysAndTablesTogetherAndDeletesThem() {
-    String position =
-        cluster
-            .sendRequest("POST", toId("restored"), "/", "increment")
-            .headers()
-            .firstValue("Tenure-Position")
-            .orElseThrow();
+    String position = writeAndGetPosition("restored", "increment");
     assertThat(runCommand("restored", "increment")).isEqualTo("2");
     String adminUrl = "--admin-url=" + cluster.getNodes().getFirst().getAdminUrl();
     cluster
         .runCommand("restore", "counter/restored", "--at=" + position, adminUrl)
         .requireSuccess();
+    assertThat(runCommand("restored", "events")).isEqualTo("restored " + position);
     assertThat(runCommand("restored", "read")).isEqualTo("1");
     runCommand("restored", "delete");
     Polling.waitUntil("the object is empty", TIMEOUT, () -> readCount("restored") == 0);
+  }
+
+  @Test
+  void reportsASocketThatHasEndedWithItsOwner() throws InterruptedException {
+    runCommand("lost", "increment");
+    try (var socket = new PlainSocket(cluster.getNodeUrls().getFirst(), "/objects/counter/lost")) {
+      assertThat(socket.takeEvent()).isEqualTo("welcome");
+      crashNode(cluster.findOwner(toId("lost")));
+    }
+
+    Polling.waitUntil(
+        "onConnectionLost has run once",
+        TIMEOUT,
+        () -> cluster.sendRequest("POST", toId("lost"), "/", "events").body().equals("lost"));
+  }
+
+  @Test
+  void keepsADatabaseWholeThroughHistoryExportAndBackup() throws IOException {
+    String position = writeAndGetPosition("database", "fill first");
+    String lastPosition = writeAndGetPosition("database", "fill second");
+    assertThat(runCommand("database", "search second")).isEqualTo("2 ok 400");
+
+    // It waits until the bucket has the writes.
+    String exported = runBucketCommand("export", "counter/database");
+    assertThat(runBucketCommand("history", "counter/database", "--json"))
+        .contains(position, lastPosition, "\"overwrite\"");
+    Path file = directory.resolve("database.jsonl");
+    Files.writeString(file, exported.replace("\"name\":\"database\"", "\"name\":\"imported\""));
+    runBucketCommand("import", file.toString());
+    assertThat(runCommand("imported", "search second")).isEqualTo("2 ok 400");
+    runCommand("imported", "fill second");
+    assertThat(runCommand("imported", "search second")).isEqualTo("3 ok 800");
+
+    String backupBucket = "--backup-bucket=" + LocalCluster.BUCKET_URL + "-backup";
+    runBucketCommand("backup", backupBucket);
+    String adminUrl = "--admin-url=" + cluster.getNodes().getFirst().getAdminUrl();
+    cluster.runCommand("delete", "counter/database", adminUrl).requireSuccess();
+    runBucketCommand("restore-backup", "counter/database", backupBucket);
+    assertThat(runCommand("database", "search second")).isEqualTo("2 ok 400");
+
+    cluster.runCommand("restore", "counter/database", "--at=" + position, adminUrl).requireSuccess();
+    assertThat(runCommand("database", "search second")).isEqualTo("1 ok 0");
+    assertThat(runCommand("database", "search first")).isEqualTo("1 ok 400");
+    runBucketCommand("verify", "counter/database");
   }
 
   @Test
@@ -368,6 +408,16 @@ class ScriptObjectTest {
     HttpResponse<String> response = cluster.sendRequest("POST", toId(name), "/", command);
     assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
     return response.body();
+  }
+
+  private static String writeAndGetPosition(String name, String command) {
+    HttpResponse<String> response = cluster.sendRequest("POST", toId(name), "/", command);
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+    return response.headers().firstValue("Tenure-Position").orElseThrow();
+  }
+
+  private static String runBucketCommand(String... arguments) {
+    return cluster.runBucketCommand(arguments).requireSuccess().output();
   }
 
   /** Returns -1 while the object does not answer. */
