@@ -16,7 +16,11 @@ record WriteView(
   private static final int MAX_DESCRIBED_CHANGES = 3;
 
   @JsonInclude(JsonInclude.Include.NON_NULL)
-  record Change(String kind, String key, @Nullable String endKey, byte @Nullable [] base64) {}
+  record Change(String kind, String key, @Nullable String endKey, @Nullable Long offset, byte @Nullable [] base64) {
+    Change(String kind, String key, @Nullable String endKey, byte @Nullable [] base64) {
+      this(kind, key, endKey, null, base64);
+    }
+  }
 
   static WriteView create(WriteRecord record) {
     return new WriteView(
@@ -35,7 +39,7 @@ record WriteView(
                 change ->
                     change.kind
                         + " "
-                        + change.key
+                        + change.key.replace("\0", "\\0")
                         + (change.base64 == null ? "" : " (" + change.base64.length + " bytes)"))
             .collect(Collectors.joining(", "));
     int omittedCount = operations.size() - MAX_DESCRIBED_CHANGES;
@@ -53,6 +57,8 @@ record WriteView(
       case Operation.Put put -> Stream.of(new Change("put", put.key(), null, put.value()));
       case Operation.Append append ->
           Stream.of(new Change("append", append.key(), null, append.suffix()));
+      case Operation.Overwrite(String key, long offset, byte[] bytes) ->
+          Stream.of(new Change("overwrite", key, null, offset, bytes));
       case Operation.Delete delete -> Stream.of(new Change("delete", delete.key(), null, null));
       case Operation.DeleteRange range ->
           Stream.of(new Change("deleteRange", range.startKey(), range.endKey(), null));
