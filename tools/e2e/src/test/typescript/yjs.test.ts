@@ -220,7 +220,9 @@ test('has an update wholly or not at all after each of its transactions', async 
   const [epoch = 0, firstSequence = 0] = position?.split('.').map(Number) ?? [];
   const file = randomBytes(9_000_000);
   author.doc.getMap('files').set('file', new Uint8Array(file));
+  author.doc.getMap('trigger').set('compaction', true);
   await waitUntilEqual(author, observer);
+  await expect.poll(() => readSequence('parts')).toBeGreaterThan(firstSequence + 5);
   [author, observer].forEach((provider) => provider.disconnect());
   const expectFile = (document: Y.Doc) => {
     expect(document.getText('text').toJSON()).toBe('earlier');
@@ -229,8 +231,8 @@ test('has an update wholly or not at all after each of its transactions', async 
   const restoreAfter = (transactionCount: number) =>
     cluster.runAdminCommand('restore', 'yjs/parts', `--at=${epoch}.${firstSequence + transactionCount}`);
 
-  // The update has three parts, and the compaction has written the first of its own.
-  await restoreAfter(4);
+  // The file takes three transactions and the trigger one. The compaction has written one part.
+  await restoreAfter(5);
   expectFile(await fetchDocument('parts'));
   await restoreAfter(2);
   const restored = await fetchDocument('parts');

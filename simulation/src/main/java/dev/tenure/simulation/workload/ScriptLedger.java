@@ -133,6 +133,9 @@ public final class ScriptLedger {
         socketIds.remove(socket.id());
         commit(eventId, null);
       }
+      // The reset of an earlier instance is closing this socket.
+      case ScriptEvent.Plain(long socketId, _) when !socketIds.contains(socketId) ->
+          commit(eventId, null);
       case ScriptEvent.Plain(long socketId, PlainMessage message) -> {
         byte[] payload = message.payload();
         byte[] marker =
@@ -169,7 +172,6 @@ public final class ScriptLedger {
         switch (event) {
           case ScriptEvent.Send(long socketId, _, _) -> socketIds.contains(socketId);
           case ScriptEvent.Query(long socketId, _, _) -> socketIds.contains(socketId);
-          case ScriptEvent.Plain(long socketId, _) -> socketIds.contains(socketId);
           case ScriptEvent.ConnectionLost(long socketId) -> !socketIds.contains(socketId);
           default -> true;
         };
