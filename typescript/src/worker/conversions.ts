@@ -8,6 +8,17 @@ export function viewBytes(value: unknown): Uint8Array | undefined {
   return types.isAnyArrayBuffer(value) ? new Uint8Array(value) : undefined;
 }
 
+export function viewAsBuffer(bytes: Uint8Array): Buffer {
+  return Buffer.isBuffer(bytes) ? bytes : Buffer.from(bytes.buffer, bytes.byteOffset, bytes.length);
+}
+
+/** A small copy comes from Node's pool, so it should not be kept for long. */
+export function copyToBuffer(bytes: Uint8Array): Buffer {
+  const copy = Buffer.allocUnsafe(bytes.length);
+  copy.set(bytes);
+  return copy;
+}
+
 /** Cloudflare's API converts an argument of any other type where it expects a string. */
 export function convertToString(value: unknown): string {
   return String(value);
@@ -25,7 +36,7 @@ export function copyBytes(value: unknown): Uint8Array {
     queueMicrotask(() => (lastCopy = undefined));
   }
   if (lastCopy === undefined || Buffer.compare(bytes, lastCopy) !== 0) {
-    lastCopy = Buffer.from(bytes);
+    lastCopy = copyToBuffer(bytes);
   }
   return lastCopy;
 }

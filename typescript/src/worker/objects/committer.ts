@@ -56,7 +56,9 @@ export class Committer implements GateOwner, Suspect {
   }
 
   startTask(): void {
-    this.#commit();
+    if (this.#isCommitScheduled) {
+      this.#commit();
+    }
     this.#isTaskRunning = true;
     recordRunningGeneration(this.generation);
     recordTaskStart();

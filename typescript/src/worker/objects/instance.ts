@@ -223,17 +223,19 @@ export class Instance implements InstanceParts {
     this.#undoActions = [];
     this.store.openSavepoint();
     this.committer.startEvent(id, () => this.#finishTransaction(id, event, outcome));
-    callAsPromise(() => this.#callTransactionalHandler(event, blob))
-      .then((reply) => {
-        if (event.kind === 'query' && this.store.hasChanges) {
-          throw new Error('onQuery() must not write');
-        }
-        const maxBytes = event.kind === 'query' ? MAX_QUERY_REPLY_BYTES : MAX_REPLY_BYTES;
-        outcome = {
-          reply: reply === undefined ? reply : copyPayload('the reply', reply, maxBytes),
-        };
-      })
-      .catch((error: unknown) => (outcome = { error }));
+    try {
+      const reply = this.#callTransactionalHandler(event, blob);
+      // Each promise costs calls of Node's hooks.
+      if (typeof reply === 'object') {
+        Promise.resolve(reply)
+          .then((value) => (outcome = createOutcome(event, value)))
+          .catch((error: unknown) => (outcome = { error }));
+      } else {
+        outcome = createOutcome(event, reply);
+      }
+    } catch (error) {
+      outcome = { error };
+    }
   }
 
   #callTransactionalHandler(event: TransactionalEvent, blob: FrameBlob): unknown {
@@ -275,6 +277,9 @@ export class Instance implements InstanceParts {
   #finishTransaction(id: number, event: TransactionalEvent, outcome: Outcome | undefined): void {
     const undoActions = this.#undoActions ?? [];
     this.#undoActions = undefined;
+    if (event.kind === 'query' && this.store.hasChanges && outcome && 'reply' in outcome) {
+      outcome = { error: new Error('onQuery() must not write') };
+    }
     if (outcome !== undefined && 'reply' in outcome) {
       this.store.releaseSavepoint();
       if (outcome.reply !== undefined && (event.kind === 'send' || event.kind === 'query')) {
@@ -330,6 +335,11 @@ export class Instance implements InstanceParts {
     }
     return describeFailure(error);
   }
+}
+
+function createOutcome({ kind }: TransactionalEvent, reply: unknown): Outcome {
+  const maxBytes = kind === 'query' ? MAX_QUERY_REPLY_BYTES : MAX_REPLY_BYTES;
+  return { reply: reply === undefined ? reply : copyPayload('the reply', reply, maxBytes) };
 }
 
 function describeFailure(error: unknown): Failure {

@@ -79,7 +79,7 @@ export class Database {
   /** Writes the changed pages to the file. Throws if a deferred constraint is violated. */
   commit(): void {
     if (this.hasTransaction) {
-      this.#runTrusted('COMMIT');
+      this.#runControlStatement('COMMIT');
       this.#openDepths = [];
     }
   }
@@ -93,8 +93,18 @@ export class Database {
 
   #openSavepoint(depth: number): void {
     if (this.#openDepths.at(-1) !== depth) {
-      this.#runTrusted(this.hasTransaction ? 'SAVEPOINT host' : 'BEGIN');
+      this.#runControlStatement(this.hasTransaction ? 'SAVEPOINT host' : 'BEGIN');
       this.#openDepths.push(depth);
+    }
+  }
+
+  /** Each transaction has two of these, so a prepared one skips the handling of rows. */
+  #runControlStatement(sql: string): void {
+    const statement = this.#trustedStatements.get(sql);
+    if (statement === undefined) {
+      this.#runTrusted(sql);
+    } else {
+      runTrusted(() => statement.run());
     }
   }
 

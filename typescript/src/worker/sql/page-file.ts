@@ -1,3 +1,4 @@
+import { copyToBuffer } from '../conversions.js';
 import type { Operation } from '../protocol.js';
 
 /** Salvage treats the keys under this prefix as one unit. */
@@ -5,16 +6,26 @@ export const PAGE_KEY_PREFIX = '\0sql/';
 export const PAGE_BYTES = 4096;
 
 /** Changes that are closer than this share an operation, whose header costs about as much. */
-const MAX_GAP_WORDS = 8;
-const WORD_BYTES = Int32Array.BYTES_PER_ELEMENT;
+const MAX_GAP_WORDS = 4;
+const WORD_BYTES = BigInt64Array.BYTES_PER_ELEMENT;
 const PAGE_WORDS = PAGE_BYTES / WORD_BYTES;
 
 function getPageKey(pageIndex: number): string {
   return PAGE_KEY_PREFIX + pageIndex.toString(16).padStart(8, '0');
 }
 
-function getWords(page: Uint8Array): Int32Array {
-  return new Int32Array(page.buffer, page.byteOffset, PAGE_WORDS);
+/** Copying a page into these costs less than a view of it. */
+const [OLD_WORDS, NEW_WORDS] = [new BigInt64Array(PAGE_WORDS), new BigInt64Array(PAGE_WORDS)];
+const [OLD_BYTES, NEW_BYTES] = [new Uint8Array(OLD_WORDS.buffer), new Uint8Array(NEW_WORDS.buffer)];
+
+/** Returns the first index from `startIndex` at which the words differ, or their count. */
+function findChange(oldWords: BigInt64Array, newWords: BigInt64Array, startIndex: number): number {
+  const wordCount = oldWords.length;
+  let index = startIndex;
+  while (index < wordCount && oldWords[index] === newWords[index]) {
+    index++;
+  }
+  return index;
 }
 
 /** A database file whose pages are stored values. Each write becomes the bytes that it changed. */
@@ -55,21 +66,18 @@ export class PageFile {
       this.#emit(['put', key, new Uint8Array(source)]);
       return;
     }
-    const [oldWords, newWords] = [getWords(page), getWords(source)];
-    for (let index = 0; index < PAGE_WORDS; index++) {
-      if (oldWords[index] !== newWords[index]) {
-        const start = index;
-        let end = index + 1;
-        for (index = end; index < PAGE_WORDS && index <= end + MAX_GAP_WORDS; index++) {
-          if (oldWords[index] !== newWords[index]) {
-            end = index + 1;
-          }
-        }
-        index--;
-        const changed = Buffer.from(source.subarray(start * WORD_BYTES, end * WORD_BYTES));
-        page.set(changed, start * WORD_BYTES);
-        this.#emit(['overwrite', key, start * WORD_BYTES, changed]);
+    OLD_BYTES.set(page);
+    NEW_BYTES.set(source);
+    for (let start = findChange(OLD_WORDS, NEW_WORDS, 0); start < PAGE_WORDS; ) {
+      let end = start + 1;
+      let next = findChange(OLD_WORDS, NEW_WORDS, end);
+      for (; next < PAGE_WORDS && next <= end + MAX_GAP_WORDS; next = findChange(OLD_WORDS, NEW_WORDS, end)) {
+        end = next + 1;
       }
+      const changed = copyToBuffer(source.subarray(start * WORD_BYTES, end * WORD_BYTES));
+      page.set(changed, start * WORD_BYTES);
+      this.#emit(['overwrite', key, start * WORD_BYTES, changed]);
+      start = next;
     }
   }
 

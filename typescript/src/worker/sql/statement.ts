@@ -103,6 +103,15 @@ export class Statement {
     }
   }
 
+  /** Runs a statement that has no parameters and no rows. */
+  run(): void {
+    try {
+      this.#checkCode(functions.sqlite3_step(this.#pointer));
+    } finally {
+      functions.sqlite3_reset(this.#pointer);
+    }
+  }
+
   finalize(): void {
     functions.sqlite3_finalize(this.#pointer);
   }

@@ -80,7 +80,8 @@ export class ObjectStore {
     }
     this.#record(['delete', key], Buffer.byteLength(key));
     this.#rememberEntry(key);
-    return this.#entries.delete(key);
+    this.#entries.delete(key);
+    return true;
   }
 
   /** Deletes the keys and the database. */

@@ -1,4 +1,5 @@
 import sortedBtree from 'sorted-btree';
+import { viewAsBuffer } from '../conversions.js';
 
 /** Orders keys as their UTF-8 bytes, in which surrogates follow all other code units. */
 export function compareKeys(left: string, right: string): number {
@@ -11,28 +12,41 @@ export function compareKeys(left: string, right: string): number {
   return left.length - right.length;
 }
 
-/** A hash map, with a tree of its keys that only listing and adding or removing a key touch. */
-export class SortedEntries {
-  readonly #values = new Map<string, Uint8Array>();
-  readonly #keys = new sortedBtree.default<string, undefined>(undefined, compareKeys);
+type KeyTree = InstanceType<typeof sortedBtree.default<string, undefined>>;
 
+/**
+ * A smaller value is kept as a Latin-1 string. An array of its own costs about 200 bytes more and
+ * an allocation outside the heap, and one from Node's pool would retain the pool's whole block.
+ */
+const MIN_ARRAY_BYTES = Buffer.poolSize / 2;
+
+/** A hash map. From the first listing on, it also maintains a tree of its keys. */
+export class SortedEntries {
+  readonly #values = new Map<string, Uint8Array | string>();
+  #keys: KeyTree | undefined;
+
+  /** Nobody may modify the result. */
   get(key: string): Uint8Array | undefined {
-    return this.#values.get(key);
+    const value = this.#values.get(key);
+    return typeof value === 'string' ? Buffer.from(value, 'latin1') : value;
   }
 
   set(key: string, value: Uint8Array): void {
-    if (this.#values.set(key, value).size > this.#keys.size) {
-      this.#keys.set(key, undefined);
+    const oldCount = this.#values.size;
+    this.#values.set(key, value.length < MIN_ARRAY_BYTES ? viewAsBuffer(value).toString('latin1') : value);
+    if (this.#values.size > oldCount) {
+      this.#keys?.set(key, undefined);
     }
   }
 
-  delete(key: string): boolean {
-    return this.#values.delete(key) && this.#keys.delete(key);
+  delete(key: string): void {
+    this.#values.delete(key);
+    this.#keys?.delete(key);
   }
 
   clear(): void {
     this.#values.clear();
-    this.#keys.clear();
+    this.#keys = undefined;
   }
 
   /** Starts at `start`, or before `end` if `isReversed`. No write may happen during the iteration. */
@@ -41,11 +55,15 @@ export class SortedEntries {
     end: string | undefined,
     isReversed: boolean,
   ): Generator<[string, Uint8Array]> {
+    this.#keys ??= new sortedBtree.default<string, undefined>(
+      Array.from(this.#values.keys(), (key) => [key, undefined]),
+      compareKeys,
+    );
     const keys = isReversed
       ? this.#keys.entriesReversed(end, undefined, true)
       : this.#keys.entries(start);
     for (const [key] of keys) {
-      const value = this.#values.get(key);
+      const value = this.get(key);
       if (
         !value ||
         compareKeys(key, start) < 0 ||

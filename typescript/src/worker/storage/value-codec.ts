@@ -4,6 +4,7 @@
  * `HEADER`.
  */
 import { deserialize, DefaultSerializer } from 'node:v8';
+import { copyToBuffer, viewAsBuffer } from '../conversions.js';
 
 const HEADER = Buffer.of(0xff, 0x00, 0x4a, 0x53);
 const UTF8_FORMAT = 1;
@@ -23,13 +24,13 @@ export function hasHeader(bytes: Uint8Array): boolean {
   return bytes[0] === HEADER[0] && HEADER.equals(bytes.subarray(0, HEADER.length));
 }
 
+/** The result may come from Node's pool. */
 export function encodeValue(value: unknown, { isRawAllowed } = { isRawAllowed: true }): Uint8Array {
   if (isRawAllowed && value instanceof Uint8Array && !hasHeader(value)) {
-    return new Uint8Array(value);
+    return copyToBuffer(value);
   }
   if (typeof value === 'string' && value.isWellFormed()) {
-    // Not from Node's pool, of which a stored value would retain 8 KiB.
-    const bytes = Buffer.allocUnsafeSlow(PREFIX_BYTES + Buffer.byteLength(value));
+    const bytes = Buffer.allocUnsafe(PREFIX_BYTES + Buffer.byteLength(value));
     bytes.set(HEADER);
     bytes[HEADER.length] = UTF8_FORMAT;
     bytes.write(value, PREFIX_BYTES);
@@ -48,7 +49,7 @@ export function decodeValue(bytes: Uint8Array): unknown {
   }
   const format = bytes[HEADER.length];
   if (format === UTF8_FORMAT) {
-    return Buffer.from(bytes.buffer, bytes.byteOffset, bytes.length).toString('utf8', PREFIX_BYTES);
+    return viewAsBuffer(bytes).toString('utf8', PREFIX_BYTES);
   }
   if (format === V8_FORMAT) {
     // The typed arrays of the result are views of this copy.

@@ -29,7 +29,7 @@ export function encodeAttachment(value: unknown): Uint8Array {
   // An empty array would be stored as no attachment.
   const bytes = encodeValue(value, { isRawAllowed: false });
   checkSize('the attachment', bytes, MAX_ATTACHMENT_BYTES);
-  return bytes;
+  return new Uint8Array(bytes);
 }
 
 export function decodeAttachment(bytes: Uint8Array): unknown {
