@@ -14,6 +14,8 @@ Each newcomer's copy waits in the node's memory, so equal large messages now sha
 
 **What failed.** With `--worker-memory` of 256 MiB, a document of 30 MB ended its worker, which holds the stored bytes, the document, and the copies that encoding makes.
 
+[Fragments](script-messages-and-memory.md) have since removed the limit of the size.
+
 **Keys.** The Java example numbers an update by the count of keys. After a compaction it would overwrite a key in that form, so the new keys have another, under the same prefix.
 
 **Not fixed.** [Awareness after a reconnect](../yjs-awareness-after-reconnect.md) is decided by the client.

@@ -67,11 +67,22 @@ test('names a type after its class, or the first name of a renamed class', () =>
   expect(readManifest()).toEqual({
     protocol: 1,
     hasEntry: false,
+    handlesRestore: false,
+    tracksConnections: false,
     types: [
       { type: 'lobby', access: 'none' },
       { type: 'http-room', access: 'public' },
     ],
   });
+});
+
+test('asks for the events of only those handlers that the application has', () => {
+  const main = `import { TenureObject } from 'tenure:objects';
+    export class ChatRoom extends TenureObject { onRestore() {} }`;
+
+  const { readManifest } = buildProject({ ...bindClasses('ChatRoom'), minify: true }, { 'main.ts': main });
+
+  expect(readManifest()).toMatchObject({ handlesRestore: true, tracksConnections: false });
 });
 
 test('names each setting that it ignores', () => {

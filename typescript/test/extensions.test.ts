@@ -133,6 +133,17 @@ test('maps stack traces to the sources, and lets a setting override a variable',
   });
 });
 
+test('applies define, alias and rules to a minified WorkerEntrypoint', async () => {
+  expect(await (await fetch(`${cluster.urls[0] ?? ''}/settings`)).json()).toEqual({
+    greeting: 'from the node',
+    defined: 42,
+    aliased: 'the alias',
+    text: 'main',
+    data: [0, 255, 10],
+    answer: 42,
+  });
+});
+
 test('sends an outbound request only after the write before it is durable', async () => {
   const { owner } = await cluster.locateObject('ledger/gated');
   const others = cluster.nodes.filter(({ pid }) => pid !== owner.pid);

@@ -1,3 +1,5 @@
+import { ORIGIN } from 'aliased-package';
+import { WorkerEntrypoint } from 'cloudflare:workers';
 import {
   appendValue,
   broadcast,
@@ -7,6 +9,9 @@ import {
   TenureObject,
   type Connection,
 } from 'tenure:objects';
+import configuration from '../wrangler.toml';
+import answerModule from './answer.wasm';
+import data from './data.bin';
 
 interface Env {
   GREETING: string;
@@ -106,5 +111,19 @@ export class Ledger extends TenureObject<Env> {
   #write(text: string): void {
     this.ctx.storage.sql.exec('INSERT INTO entries VALUES (?)', text);
     appendValue(this.ctx, 'log', `${text};`);
+  }
+}
+
+export default class Entry extends WorkerEntrypoint<Env> {
+  override fetch(): Response {
+    const { getAnswer } = new WebAssembly.Instance(answerModule).exports;
+    return Response.json({
+      greeting: this.env.GREETING,
+      defined: BUILD_NUMBER,
+      aliased: ORIGIN,
+      text: configuration.slice(0, 4),
+      data: [...new Uint8Array(data)],
+      answer: (getAnswer as () => number)(),
+    });
   }
 }

@@ -88,7 +88,7 @@ public final class DevCommand implements Callable<Integer> {
     nodeOptions.addAll(0, List.of("--shards", "2"));
     DevCluster cluster = startCluster(layout, installation, bundle, output);
     // Null while the nodes may differ.
-    Map<String, String> types = listTypes(bundle);
+    Bundle.Types types = readTypes(bundle);
     while (true) {
       watcher.waitForChange();
       byte[] deployed = Files.readAllBytes(bundle);
@@ -100,7 +100,7 @@ public final class DevCommand implements Callable<Integer> {
       if (Arrays.equals(deployed, Files.readAllBytes(bundle))) {
         continue;
       }
-      var newTypes = listTypes(bundle);
+      var newTypes = readTypes(bundle);
       if (newTypes.equals(types)) {
         cluster.deployBundle(output);
       } else {
@@ -110,8 +110,8 @@ public final class DevCommand implements Callable<Integer> {
     }
   }
 
-  private static Map<String, String> listTypes(Path bundle) throws IOException {
-    return Bundle.read(ApplicationJar.readEntries(bundle)).base().accessByType();
+  private static Bundle.Types readTypes(Path bundle) throws IOException {
+    return Bundle.read(ApplicationJar.readEntries(bundle)).base().types();
   }
 
   private DevCluster startCluster(

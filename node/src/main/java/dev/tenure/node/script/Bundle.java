@@ -29,17 +29,16 @@ public record Bundle(Code base, @Nullable Code candidate, int candidatePercent) 
 
   private static final int PROTOCOL_VERSION = 1;
 
+  /** The files that a worker needs. */
+  public record Code(
+      String digest, SortedMap<String, byte[]> files, Types types, boolean hasEntry) {}
+
   /**
-   * The files that a worker needs.
+   * What only a restart can change.
    *
    * @param accessByType {@code none}, {@code public} or {@code rule}
    */
-  public record Code(
-      String digest,
-      SortedMap<String, byte[]> files,
-      SortedMap<String, String> accessByType,
-      TypeOptions options,
-      boolean hasEntry) {}
+  public record Types(SortedMap<String, String> accessByType, TypeOptions options) {}
 
   /** Throws {@link IllegalArgumentException} if {@code entries} are no bundle for this node. */
   public static Bundle read(Map<String, byte[]> entries) {
@@ -54,13 +53,10 @@ public record Bundle(Code base, @Nullable Code candidate, int candidatePercent) 
   }
 
   static void checkSameTypes(Code running, Code next) {
-    if (!running.accessByType().equals(next.accessByType())) {
+    if (!running.types().equals(next.types())) {
       throw new IllegalArgumentException(
-          "a change of the types or their access needs a restart: %s becomes %s"
-              .formatted(running.accessByType(), next.accessByType()));
-    } else if (!running.options().equals(next.options())) {
-      throw new IllegalArgumentException(
-          "adding the first or removing the last onRestore or onConnectionLost needs a restart");
+          "a change of the types, their access or their tracked events needs a restart: %s becomes %s"
+              .formatted(running.types(), next.types()));
     }
   }
 
@@ -111,6 +107,6 @@ public record Bundle(Code base, @Nullable Code candidate, int candidatePercent) 
             List.of(),
             manifest.path("handlesRestore").booleanValue(false),
             manifest.path("tracksConnections").booleanValue(false));
-    return new Code(digest, files, accessByType, options, manifest.path("hasEntry").booleanValue(false));
+    return new Code(digest, files, new Types(accessByType, options), manifest.path("hasEntry").booleanValue(false));
   }
 }

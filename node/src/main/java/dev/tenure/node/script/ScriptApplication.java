@@ -173,11 +173,11 @@ public final class ScriptApplication {
 
   private List<ObjectDefinition> createDefinitions(Bundle.Code code) {
     var factory = new ScriptObject.Factory(ShardHost::new);
-    return code.accessByType().entrySet().stream()
+    return code.types().accessByType().entrySet().stream()
         .map(
             type ->
                 new ObjectDefinition(
-                    type.getKey(), 1, factory, createAccessRule(type.getValue()), null, code.options()))
+                    type.getKey(), 1, factory, createAccessRule(type.getValue()), null, code.types().options()))
         .toList();
   }
 
