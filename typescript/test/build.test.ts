@@ -80,7 +80,10 @@ test('asks for the events of only those handlers that the application has', () =
   const main = `import { TenureObject } from 'tenure:objects';
     export class ChatRoom extends TenureObject { onRestore() {} }`;
 
-  const { readManifest } = buildProject({ ...bindClasses('ChatRoom'), minify: true }, { 'main.ts': main });
+  const { readManifest } = buildProject(
+    { ...bindClasses('ChatRoom'), minify: true },
+    { 'main.ts': main },
+  );
 
   expect(readManifest()).toMatchObject({ handlesRestore: true, tracksConnections: false });
 });

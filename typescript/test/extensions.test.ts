@@ -75,17 +75,20 @@ test('a refusal before the first write rolls back the changes of plain sockets',
   expect(await client.exchange('')).toBe('accepted');
 });
 
-test.each([0, 1])('sends large texts in order and before a close, through node %i', async (index) => {
-  const client = await openPlainSocket('large', cluster.urls[index]);
-  const text = 'é😀a'.repeat(5_000_000);
+test.each([0, 1])(
+  'sends large texts in order and before a close, through node %i',
+  async (index) => {
+    const client = await openPlainSocket('large', cluster.urls[index]);
+    const text = 'é😀a'.repeat(5_000_000);
 
-  client.socket.send('5000000');
+    client.socket.send('5000000');
 
-  for (const expected of [text, 'between', text.slice(1)]) {
-    expect((await client.receive()) === expected).toBe(true);
-  }
-  expect(await client.closed).toBe('4000 sent');
-});
+    for (const expected of [text, 'between', text.slice(1)]) {
+      expect((await client.receive()) === expected).toBe(true);
+    }
+    expect(await client.closed).toBe('4000 sent');
+  },
+);
 
 test('closes a socket whose large message has ended with its worker', async () => {
   const client = await openPlainSocket('interrupted');

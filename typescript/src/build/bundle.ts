@@ -82,7 +82,10 @@ export interface CompiledApplication {
 }
 
 /** Writes the worker and the files that it loads. */
-export async function bundleWorker(project: Project, outputDirectory: string): Promise<CompiledApplication> {
+export async function bundleWorker(
+  project: Project,
+  outputDirectory: string,
+): Promise<CompiledApplication> {
   const { directory, mainPath, settings, configuration } = project;
   const options: BuildOptions = {
     absWorkingDir: directory,

@@ -1,7 +1,13 @@
 /** Kills the worker if its event loop stalls or its memory exceeds the limit, and names the cause. */
 import { writeFileSync } from 'node:fs';
 import { workerData } from 'node:worker_threads';
-import { GENERATION_INDEX, LIMIT_INDEX, PROGRESS_INDEX, RESIDENT_INDEX, type WatchdogOptions } from './watchdog.js';
+import {
+  GENERATION_INDEX,
+  LIMIT_INDEX,
+  PROGRESS_INDEX,
+  RESIDENT_INDEX,
+  type WatchdogOptions,
+} from './watchdog.js';
 
 const SAMPLE_INTERVAL_MILLIS = 20;
 /** The share of the memory limit that a task must have allocated to be reported as the cause. */

@@ -5,8 +5,8 @@ import { DurableObjectStorage, type StorageOptions } from '../storage/storage.js
 import { decodeValue, encodeValue } from '../storage/value-codec.js';
 import type { DurableObjectId } from '../stubs/object-id.js';
 import { getSocketState, WebSocketRequestResponsePair, type WebSocket } from '../web/web-socket.js';
-import type { Connection, ConnectionOwner } from './connections.js';
-import type { PlainSockets } from './plain-sockets.js';
+import type { Connection } from './connections.js';
+import type { ConnectionOwner, PlainSockets } from './plain-sockets.js';
 
 /** Stored, because it must outlast a hibernation. */
 const AUTO_RESPONSE_KEY = '\0autoResponse';

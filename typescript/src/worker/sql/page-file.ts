@@ -68,10 +68,14 @@ export class PageFile {
     }
     OLD_BYTES.set(page);
     NEW_BYTES.set(source);
-    for (let start = findChange(OLD_WORDS, NEW_WORDS, 0); start < PAGE_WORDS; ) {
+    for (let start = findChange(OLD_WORDS, NEW_WORDS, 0); start < PAGE_WORDS;) {
       let end = start + 1;
       let next = findChange(OLD_WORDS, NEW_WORDS, end);
-      for (; next < PAGE_WORDS && next <= end + MAX_GAP_WORDS; next = findChange(OLD_WORDS, NEW_WORDS, end)) {
+      for (
+        ;
+        next < PAGE_WORDS && next <= end + MAX_GAP_WORDS;
+        next = findChange(OLD_WORDS, NEW_WORDS, end)
+      ) {
         end = next + 1;
       }
       const changed = copyToBuffer(source.subarray(start * WORD_BYTES, end * WORD_BYTES));

@@ -33,7 +33,10 @@ export class SortedEntries {
 
   set(key: string, value: Uint8Array): void {
     const oldCount = this.#values.size;
-    this.#values.set(key, value.length < MIN_ARRAY_BYTES ? viewAsBuffer(value).toString('latin1') : value);
+    this.#values.set(
+      key,
+      value.length < MIN_ARRAY_BYTES ? viewAsBuffer(value).toString('latin1') : value,
+    );
     if (this.#values.size > oldCount) {
       this.#keys?.set(key, undefined);
     }

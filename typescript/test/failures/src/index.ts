@@ -147,7 +147,9 @@ export class Counter extends TenureObject<Env> {
   /** Returns the count, the result of SQLite's check of all pages, and the number of matches. */
   #searchNotes(word: string): string {
     const queries = ['PRAGMA quick_check', `SELECT count(*) FROM notes('${word}')`];
-    const rows = queries.flatMap((query) => [...this.ctx.storage.sql.exec(query).raw<(string | number)[]>()]);
+    const rows = queries.flatMap((query) => [
+      ...this.ctx.storage.sql.exec(query).raw<(string | number)[]>(),
+    ]);
     return [this.#readCount(), ...rows.flat()].join(' ');
   }
 

@@ -9,7 +9,10 @@ import { ByteWriter } from '../../../../../clients/typescript/src/bytes.js';
 import { expectFailure } from '../../../../testing/src/main/typescript/expect-failure.js';
 import { DevCluster, ROOT_DIRECTORY } from './dev-cluster.js';
 
-const JAVA_EXPORT_PATH = join(ROOT_DIRECTORY, 'tools/e2e/src/test/resources/yjs-java-example.jsonl');
+const JAVA_EXPORT_PATH = join(
+  ROOT_DIRECTORY,
+  'tools/e2e/src/test/resources/yjs-java-example.jsonl',
+);
 const cluster = new DevCluster();
 
 beforeAll(() => cluster.start(['--app', join(ROOT_DIRECTORY, 'examples/yjs')]));
@@ -229,14 +232,21 @@ test('has an update wholly or not at all after each of its transactions', async 
     expect(file.compare(document.getMap<Uint8Array>('files').get('file') ?? Buffer.of())).toBe(0);
   };
   const restoreAfter = (transactionCount: number) =>
-    cluster.runAdminCommand('restore', 'yjs/parts', `--at=${epoch}.${firstSequence + transactionCount}`);
+    cluster.runAdminCommand(
+      'restore',
+      'yjs/parts',
+      `--at=${epoch}.${firstSequence + transactionCount}`,
+    );
 
   // The file takes three transactions and the trigger one. The compaction has written one part.
   await restoreAfter(5);
   expectFile(await fetchDocument('parts'));
   await restoreAfter(2);
   const restored = await fetchDocument('parts');
-  expect([restored.getText('text').toJSON(), restored.getMap('files').size]).toEqual(['earlier', 0]);
+  expect([restored.getText('text').toJSON(), restored.getMap('files').size]).toEqual([
+    'earlier',
+    0,
+  ]);
 
   // A small update must not take the key of the orphaned parts.
   const editor = await connect(cluster.urls[1], 'parts');

@@ -243,7 +243,8 @@ public final class SimulatedCluster {
             .toList();
     owners.forEach(node -> checker.recordProcess(processId, node.getDirectory().getJournal()));
     return scriptOptions != null
-        ? ScriptLedger.createApplication(world, checker, processId, scriptOptions, owners.getFirst()::getLoop)
+        ? ScriptLedger.createApplication(
+            world, checker, processId, scriptOptions, owners.getFirst()::getLoop)
         : Ledger.createApplication(checker, processId);
   }
 }

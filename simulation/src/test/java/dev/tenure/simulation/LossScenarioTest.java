@@ -6,9 +6,9 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.core.CoreConfig;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.cluster.recovery.AbandonedDisks;
+import dev.tenure.core.object.model.TypeOptions;
 import dev.tenure.core.object.ownership.ActivationConfig;
 import dev.tenure.core.storage.history.HistoryConfig;
-import dev.tenure.core.object.model.TypeOptions;
 import dev.tenure.simulation.check.Command;
 import dev.tenure.simulation.check.Observation;
 import dev.tenure.simulation.fleet.DataDirectory;
@@ -24,8 +24,8 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Beyond the fault budget: R10, R11, and what R13 and R15 mean after a loss. */
 class LossScenarioTest {

@@ -16,7 +16,12 @@ record WriteView(
   private static final int MAX_DESCRIBED_CHANGES = 3;
 
   @JsonInclude(JsonInclude.Include.NON_NULL)
-  record Change(String kind, String key, @Nullable String endKey, @Nullable Long offset, byte @Nullable [] base64) {
+  record Change(
+      String kind,
+      String key,
+      @Nullable String endKey,
+      @Nullable Long offset,
+      byte @Nullable [] base64) {
     Change(String kind, String key, @Nullable String endKey, byte @Nullable [] base64) {
       this(kind, key, endKey, null, base64);
     }

@@ -107,6 +107,10 @@ public record Bundle(Code base, @Nullable Code candidate, int candidatePercent) 
             List.of(),
             manifest.path("handlesRestore").booleanValue(false),
             manifest.path("tracksConnections").booleanValue(false));
-    return new Code(digest, files, new Types(accessByType, options), manifest.path("hasEntry").booleanValue(false));
+    return new Code(
+        digest,
+        files,
+        new Types(accessByType, options),
+        manifest.path("hasEntry").booleanValue(false));
   }
 }

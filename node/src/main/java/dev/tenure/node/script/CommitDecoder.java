@@ -39,7 +39,8 @@ final class CommitDecoder {
   }
 
   /** Returns the transaction, and then one commit for each result of an earlier event. */
-  static List<ScriptCommit> decode(JsonNode message, Frame frame, LongFunction<LargeMessage.Source> sourcesBySocket) {
+  static List<ScriptCommit> decode(
+      JsonNode message, Frame frame, LongFunction<LargeMessage.Source> sourcesBySocket) {
     var decoder = new CommitDecoder(frame, sourcesBySocket);
     var operations = new ArrayList<Consumer<Target>>();
     message.path("ops").forEach(operation -> operations.add(decoder.readOperation(operation)));

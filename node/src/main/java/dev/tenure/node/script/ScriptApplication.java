@@ -177,7 +177,12 @@ public final class ScriptApplication {
         .map(
             type ->
                 new ObjectDefinition(
-                    type.getKey(), 1, factory, createAccessRule(type.getValue()), null, code.types().options()))
+                    type.getKey(),
+                    1,
+                    factory,
+                    createAccessRule(type.getValue()),
+                    null,
+                    code.types().options()))
         .toList();
   }
 

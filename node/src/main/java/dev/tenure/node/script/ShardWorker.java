@@ -312,11 +312,16 @@ final class ShardWorker implements ScriptHost {
         yield this::handleReady;
       }
       case "commit" -> {
-        List<ScriptCommit> commits = CommitDecoder.decode(message, frame, socketId -> createMessageSource(message, socketId));
+        List<ScriptCommit> commits =
+            CommitDecoder.decode(
+                message, frame, socketId -> createMessageSource(message, socketId));
         yield onInstance(message, instance -> instance.handleCommits(commits));
       }
       case "abort" -> {
-        var loss = new Loss(message.path("message").asString(""), !message.required("repeatsEvents").booleanValue());
+        var loss =
+            new Loss(
+                message.path("message").asString(""),
+                !message.required("repeatsEvents").booleanValue());
         yield onInstance(
             message,
             instance -> {

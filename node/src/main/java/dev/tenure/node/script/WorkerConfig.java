@@ -21,6 +21,7 @@ public record WorkerConfig(
     long assuredMemoryBytes,
     Map<String, String> variables) {
   WorkerConfig withDirectory(Path other) {
-    return new WorkerConfig(other, timeout, quarantineDuration, maxMemoryBytes, assuredMemoryBytes, variables);
+    return new WorkerConfig(
+        other, timeout, quarantineDuration, maxMemoryBytes, assuredMemoryBytes, variables);
   }
 }

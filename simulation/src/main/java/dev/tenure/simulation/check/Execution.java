@@ -153,7 +153,8 @@ public final class Execution {
     for (var entry : entries.entrySet()) {
       // Subscribers do not follow the pages of a database.
       if (!entry.getKey().startsWith(Operation.DATABASE_PREFIX)) {
-        hash += (entry.getKey().hashCode() * 0x9e3779b97f4a7c15L) ^ Arrays.hashCode(entry.getValue());
+        hash +=
+            (entry.getKey().hashCode() * 0x9e3779b97f4a7c15L) ^ Arrays.hashCode(entry.getValue());
       }
     }
     return hash;

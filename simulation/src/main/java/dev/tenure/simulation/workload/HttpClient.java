@@ -186,7 +186,9 @@ public final class HttpClient {
         lastPosition = answer.position();
       }
       Execution execution = checker.resolveMarker(objectId, answer.body(), answer.position());
-      var observation = new Observation(name, execution, hasTwoTransactions() ? null : answer.position(), expected, command);
+      var observation =
+          new Observation(
+              name, execution, hasTwoTransactions() ? null : answer.position(), expected, command);
       checker.recordObservation(observation);
       if (repeatCount-- > 0) {
         sendLater();

@@ -92,7 +92,8 @@ public final class Ledger implements DurableObject {
   public void onMessage(Connection connection, Message message) {
     byte[] marker =
         message.payload().length == 0 ? readMarker() : execute(Command.decode(message.payload()));
-    message.reply(connection.isPlain() ? encodeMessage(true, marker, context.getPosition()) : marker);
+    message.reply(
+        connection.isPlain() ? encodeMessage(true, marker, context.getPosition()) : marker);
   }
 
   @Override

@@ -95,7 +95,11 @@ public final class ScriptLedger {
 
   /** {@code loops} returns the loop of an object's shard in the process. */
   public static Application createApplication(
-      World world, Checker checker, UUID processId, TypeOptions options, Function<ObjectId, SimulatedProcess> loops) {
+      World world,
+      Checker checker,
+      UUID processId,
+      TypeOptions options,
+      Function<ObjectId, SimulatedProcess> loops) {
     var host = new SimulatedScriptHost(world, checker, processId, loops);
     return Application.of(
         new ObjectDefinition(
@@ -286,7 +290,8 @@ public final class ScriptLedger {
   private void addSocketOperation(long socketId, Consumer<Connection> operation) {
     operations.add(
         target -> {
-          if (target.findConnection(socketId) instanceof Connection connection) {
+          Connection connection = target.findConnection(socketId);
+          if (connection != null) {
             operation.accept(connection);
           }
         });

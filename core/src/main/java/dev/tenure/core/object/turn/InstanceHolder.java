@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Creates, migrates, activates and discards an object's application instance.
  *
- * <p>Invariant: a handler of an activated instance sees storage of its own schema version that holds no partial
- * copy and no restore that {@code onRestore} has not handled. Thread: a turn.
+ * <p>Invariant: a handler of an activated instance sees storage of its own schema version that
+ * holds no partial copy and no restore that {@code onRestore} has not handled. Thread: a turn.
  */
 final class InstanceHolder {
   private final ObjectRuntime runtime;
@@ -32,6 +32,39 @@ final class InstanceHolder {
     int continuationCount;
   }
 
+  /** Marks the factory of instances whose handlers throw {@link Work.Suspension}. */
+  interface SuspendingFactory {}
+
+  /** Runs {@code onRestore} before {@code next}. Unlike an activation, work can be suspended. */
+  private record RestoreReport(Work next) implements Work {
+    @Override
+    public void run(ObjectRuntime runtime) {
+      Restore restore = RestoreNotices.findOldest(runtime.getState());
+      runtime.continueAfterActivation(
+          next, restore == null ? null : runtime.getInstanceHolder().reportRestore(restore));
+    }
+
+    @Override
+    public boolean waitsForRestoreReport() {
+      return false;
+    }
+
+    @Override
+    public void refuse(ObjectRuntime runtime, Refusal refusal) {
+      next.refuse(runtime, refusal);
+    }
+
+    @Override
+    public void cancel() {
+      next.cancel();
+    }
+
+    @Override
+    public long getByteCount() {
+      return next.getByteCount();
+    }
+  }
+
   InstanceHolder(ObjectRuntime runtime, ObjectContext context) {
     this.runtime = runtime;
     this.context = context;
@@ -41,11 +74,11 @@ final class InstanceHolder {
     return isActivated;
   }
 
-  /** Whether a {@link ScriptRestoreWork} has to precede the handlers of an activated instance. */
-  boolean hasUnreportedRestore() {
+  /** Returns what an activated instance runs in place of {@code work}. */
+  Work selectWork(Work work) {
     hasUnreportedRestore =
         hasUnreportedRestore && RestoreNotices.findOldest(runtime.getState()) != null;
-    return hasUnreportedRestore;
+    return hasUnreportedRestore && work.waitsForRestoreReport() ? new RestoreReport(work) : work;
   }
 
   boolean hasContinuations() {
@@ -88,7 +121,7 @@ final class InstanceHolder {
     }
     Restore restore = RestoreNotices.findOldest(state);
     hasUnreportedRestore = restore != null;
-    if (restore != null && !(runtime.getDefinition().factory() instanceof ScriptObject.Factory)) {
+    if (restore != null && !(runtime.getDefinition().factory() instanceof SuspendingFactory)) {
       return reportRestore(restore);
     }
     Refusal refusal =
@@ -98,7 +131,7 @@ final class InstanceHolder {
     return refusal;
   }
 
-  @Nullable Refusal reportRestore(Restore restore) {
+  private @Nullable Refusal reportRestore(Restore restore) {
     HandlerTransaction transaction = runtime.begin(Principal.SYSTEM, false);
     Refusal refusal = runtime.invoke("onRestore", object -> object.onRestore(restore));
     if (refusal == null) {

@@ -183,7 +183,7 @@ public final class ObjectRuntime {
     } else if (isBlocked || output.getTimeMillis() < quarantineEndMillis) {
       work.refuse(this, createQuarantineRefusal());
     } else if (instanceHolder.isActivated()) {
-      runningWork = instanceHolder.hasUnreportedRestore() ? ScriptRestoreWork.wrap(work) : work;
+      runningWork = instanceHolder.selectWork(work);
       runningWork.run(this);
     } else {
       continueAfterActivation(work, instanceHolder.advanceActivation());

@@ -133,6 +133,12 @@ public record SalvageWork(Check check, NewerChanges changes) implements Work {
     }
   }
 
+  /** A script has no handler for salvage, which must not meet the instance of its onRestore. */
+  @Override
+  public boolean waitsForRestoreReport() {
+    return false;
+  }
+
   /** The records stay in the bucket, so an object that cannot run does not hold up the node. */
   @Override
   public void refuse(ObjectRuntime runtime, Refusal refusal) {

@@ -81,6 +81,11 @@ public record ScriptCommitWork(
   }
 
   @Override
+  public boolean waitsForRestoreReport() {
+    return false;
+  }
+
+  @Override
   public ShortagePolicy getShortagePolicy() {
     return cause != null && cause.getShortagePolicy() == ShortagePolicy.FAIL
         ? ShortagePolicy.FAIL

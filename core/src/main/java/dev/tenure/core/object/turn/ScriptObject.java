@@ -48,7 +48,7 @@ public final class ScriptObject implements DurableObject, ScriptCommit.Target {
 
   /** The factory of a type that is a script. {@code hosts} maps a shard's index to its host. */
   public record Factory(IntFunction<ScriptHost> hosts)
-      implements Function<ObjectContext, DurableObject> {
+      implements Function<ObjectContext, DurableObject>, InstanceHolder.SuspendingFactory {
     @Override
     public DurableObject apply(ObjectContext context) {
       return new ScriptObject((HandlerContext) context);

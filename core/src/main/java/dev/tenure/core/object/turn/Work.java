@@ -71,6 +71,11 @@ public interface Work {
     return true;
   }
 
+  /** Whether a script's {@code onRestore} has to precede this item. */
+  default boolean waitsForRestoreReport() {
+    return true;
+  }
+
   /** It is also true for an item that needs no activation, but ends in a continuation. */
   default boolean mayRunApplicationCode() {
     return runsHandler();

@@ -307,7 +307,9 @@ class ScriptObjectTest {
     runBucketCommand("restore-backup", "counter/database", backupBucket);
     assertThat(runCommand("database", "search second")).isEqualTo("2 ok 400");
 
-    cluster.runCommand("restore", "counter/database", "--at=" + position, adminUrl).requireSuccess();
+    cluster
+        .runCommand("restore", "counter/database", "--at=" + position, adminUrl)
+        .requireSuccess();
     assertThat(runCommand("database", "search second")).isEqualTo("1 ok 0");
     assertThat(runCommand("database", "search first")).isEqualTo("1 ok 400");
     runBucketCommand("verify", "counter/database");
