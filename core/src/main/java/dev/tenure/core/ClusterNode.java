@@ -33,10 +33,12 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.model.Pending;
 import dev.tenure.core.model.RandomIds;
+import dev.tenure.core.model.Succession;
 import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.port.Disk;
 import dev.tenure.core.port.PeerNetwork;
 import dev.tenure.core.shard.ShardSet;
+import dev.tenure.wire.FormatVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -137,7 +139,8 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
             new DamagedLogs(),
             new TaskLimiter(1),
             () -> log == null ? 0 : log.getLease().getBucketWorkingNanos());
-    var recovery = new RecoveryCoordinator(recoveryContext, shards);
+    var recovery =
+        new RecoveryCoordinator(recoveryContext, shards, () -> !leaving && getImpairment() == null);
     roles =
         new Roles(
             copies,
@@ -251,6 +254,11 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
   }
 
   @Override
+  public void readSuccession(IncarnationId incarnation, Consumer<Succession> callback) {
+    leases.readUnlessClosed(incarnation, lease -> callback.accept(lease.getSuccession()));
+  }
+
+  @Override
   public void searchRevokedLogs(ObjectKey objectKey, Consumer<LogEvidence> callback) {
     revokedLogs.searchLogs(objectKey, callback);
   }
@@ -305,7 +313,11 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
       LOGGER.info("incarnation started: incarnation={}", created.getIncarnation());
       serving = true;
       mayOwnObjects = getImpairment() == null;
+      if (context.enabledFormat().getVersion() >= FormatVersion.SUCCESSION) {
+        created.getLease().permitHeirs();
+      }
       shards.startIncarnation(created);
+      getRoles().recovery().getHeirs().startIncarnation(created.getIncarnation());
       balancer.startIncarnation(created.getIncarnation());
     }
   }
@@ -374,6 +386,7 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
       serving = false;
       mayOwnObjects = false;
       shards.endIncarnation();
+      getRoles().recovery().getHeirs().endIncarnation();
       balancer.endIncarnation();
     }
     log = null;

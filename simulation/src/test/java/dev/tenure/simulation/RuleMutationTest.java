@@ -3,6 +3,7 @@ package dev.tenure.simulation;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.simulation.MutantLoader.Patch;
+import dev.tenure.simulation.actor.InheritanceTest;
 import java.lang.reflect.InvocationTargetException;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -304,6 +305,21 @@ class RuleMutationTest {
                 "object.ownership.Takeover",
                 "Tail.decode(head, records,",
                 "Tail.decode(head, records.subList(0, 0),")),
+        new Mutation(
+            "R22: a claim omits the tail of the heir",
+            InheritanceTest.class,
+            "claimReadsBothLogsAfterTheHeirHasCrashed",
+            "a=123",
+            new Patch("object.ownership.Takeover", "nextLog = heirLog;", "nextLog = null;")),
+        new Mutation(
+            "R23: an heir ignores stop records",
+            InheritanceTest.class,
+            "doesNotInheritBesideAReleaseThatLandsLate",
+            "Expecting empty",
+            new Patch(
+                "object.ownership.Activation",
+                "callback.accept(page.isLast());",
+                "callback.accept(true);")),
         new Mutation(
             "R12: a claim keeps the epoch",
             suite,

@@ -23,6 +23,9 @@ public final class FormatVersion {
   /** Adds the erasure limit and the creation batch to heads, and stores salvage by object. */
   public static final int ERASURE_LIMIT = 5;
 
+  /** A lease may name heirs, and its log has stop records. */
+  public static final int SUCCESSION = 5;
+
   /** That of the previous release. A starting node enables it, so no writer checks for it. */
   public static final int MIN_ENABLED = 4;
 

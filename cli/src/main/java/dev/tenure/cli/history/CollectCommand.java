@@ -9,6 +9,7 @@ import dev.tenure.cli.scan.ObjectScan;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.Succession;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeldHeads;
 import dev.tenure.core.storage.history.History;
@@ -27,6 +28,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
@@ -60,7 +62,7 @@ public final class CollectCommand implements Callable<Integer> {
   private @Nullable Duration retention;
 
   private final MemoryBudget memory = new MemoryBudget();
-  private final Map<IncarnationId, Boolean> drainedLogs = new ConcurrentHashMap<>();
+  private final Map<IncarnationId, Optional<Lease>> drainedLogs = new ConcurrentHashMap<>();
   private final AtomicLong cutCount = new AtomicLong();
   private final AtomicLong blobCount = new AtomicLong();
   private final AtomicLong byteCount = new AtomicLong();
@@ -116,23 +118,33 @@ public final class CollectCommand implements Callable<Integer> {
     // Either clock may have stamped the writes.
     long nowMillis =
         Math.min(CommandEnvironment.getCurrent().getWallMillis(), session.getStoreMillis());
-    return retention == null || !isReleased(session, stored.head())
+    return retention == null || !isReleased(session, key, stored.head())
         ? stored.head()
         : cutHistory(session, key, stored, nowMillis - retention.toMillis());
   }
 
   /** The head of an object that was idle when its owner crashed goes on naming that owner. */
-  private boolean isReleased(BucketSession session, Head head) {
+  private boolean isReleased(BucketSession session, ObjectKey key, Head head) {
     IncarnationId owner = head.owner();
     return owner == null
-        || drainedLogs.computeIfAbsent(
-            owner,
-            _ -> {
-              String key = Lease.getKey(owner);
-              return session
-                  .readKey(key, stored -> Lease.decode(key, stored).state() == Lease.State.DRAINED)
-                  .orElse(false);
-            });
+        || findDrainedLease(session, owner)
+            .filter(
+                lease -> {
+                  Succession.HeirLog heirLog = lease.getSuccession().findHeirLog(key, head.epoch());
+                  return heirLog == null
+                      || findDrainedLease(session, heirLog.incarnation()).isPresent();
+                })
+            .isPresent();
+  }
+
+  private Optional<Lease> findDrainedLease(BucketSession session, IncarnationId log) {
+    String key = Lease.getKey(log);
+    return drainedLogs.computeIfAbsent(
+        log,
+        _ ->
+            session
+                .readKey(key, stored -> Lease.decode(key, stored))
+                .filter(lease -> lease.state() == Lease.State.DRAINED));
   }
 
   /**

@@ -190,7 +190,8 @@ abstract class BackupFixtureTest extends EmulatedBucketTest {
             new LogPoint(1, 1),
             0,
             0,
-            closure);
+            closure,
+            null);
     var entry = new ByteWriter();
     key.write(entry);
     byte[] bytes =

@@ -51,6 +51,7 @@ class LivenessCommandsTest extends EmulatedBucketTest {
         LogPoint.START,
         0,
         0,
+        null,
         null);
   }
 

@@ -189,7 +189,8 @@ abstract class MessageFixtureTest extends BackupFixtureTest {
         lease.uploaded(),
         uploadedMillis,
         lease.checkpointedEnd(),
-        lease.closure());
+        lease.closure(),
+        lease.succession());
   }
 
   private Position readNextPosition(ObjectId id) {

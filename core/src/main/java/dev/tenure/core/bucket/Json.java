@@ -58,8 +58,14 @@ public final class Json {
 
   /**
    * Decodes a value whose fields in {@code defaults} are optional, or absent in earlier versions.
+   * An absent one of {@code nullableFields} is null.
    */
-  public static <T> T decode(String key, byte[] stored, Class<T> type, Map<String, Long> defaults) {
+  public static <T> T decode(
+      String key,
+      byte[] stored,
+      Class<T> type,
+      Map<String, Long> defaults,
+      String... nullableFields) {
     try {
       JsonNode document = MAPPER.readTree(stored);
       FormatVersion.requireReadable(document.required("formatVersion").asLong());
@@ -70,6 +76,9 @@ public final class Json {
       }
       defaults.forEach(
           (name, value) -> ((ObjectNode) valueNode).putIfAbsent(name, LongNode.valueOf(value)));
+      for (String name : nullableFields) {
+        ((ObjectNode) valueNode).putIfAbsent(name, MAPPER.nullNode());
+      }
       return STRICT_MAPPER.treeToValue(valueNode, type);
     } catch (JacksonException | MalformedDataException e) {
       throw new MalformedDataException("cannot read %s: %s".formatted(key, e.getMessage()), e);

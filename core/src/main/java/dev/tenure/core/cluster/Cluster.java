@@ -2,6 +2,7 @@ package dev.tenure.core.cluster;
 
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.Peer;
+import dev.tenure.core.model.Succession;
 import dev.tenure.core.model.Verdict;
 import java.util.List;
 
@@ -24,5 +25,11 @@ public interface Cluster extends ClusterServices {
 
   record Active(Member owner) implements Resolution {}
 
-  record Closed(Verdict verdict) implements Resolution {}
+  /**
+   * A closed or drained log.
+   *
+   * @param revocationSeenNanos its floor has not changed since this monotonic time
+   */
+  record Closed(Verdict verdict, Succession succession, long revocationSeenNanos)
+      implements Resolution {}
 }

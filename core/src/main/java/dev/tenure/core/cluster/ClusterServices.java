@@ -6,6 +6,7 @@ import dev.tenure.core.log.TailPage;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.Succession;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -28,8 +29,15 @@ public interface ClusterServices {
   void resolveIncarnation(IncarnationId incarnation, Consumer<Cluster.Resolution> callback);
 
   /**
-   * Reports the uploaded end of a lease if this node knows that it is REVOKED, and has expired on
-   * its owner's clock too (R3). It does not read the lease.
+   * Reports the heirs of a log without waiting for its recovery. It reads the lease unless that is
+   * known to be closed.
+   */
+  void readSuccession(IncarnationId incarnation, Consumer<Succession> callback);
+
+  /**
+   * Reports the uploaded end of a lease if this node knows that it is REVOKED, has expired on its
+   * owner's clock too (R3), and can get no heir (R22). If only the last is missing, it writes that
+   * to the lease for a later call.
    */
   void findUploadedEndIfExpired(IncarnationId incarnation, Consumer<Optional<LogPoint>> callback);
 

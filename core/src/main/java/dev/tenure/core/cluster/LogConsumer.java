@@ -15,10 +15,17 @@ public interface LogConsumer {
   record LoggedObject(ObjectKey key, List<Position> epochEnds) {}
 
   /**
-   * Runs {@code onDone} once no head of {@code objects} both names {@code incarnation} and lacks a
-   * record of its tail.
+   * Runs {@code onDone} once no head of {@code objects} both leads to {@code incarnation} and lacks
+   * a record of its tail.
    */
   void drainObjects(IncarnationId incarnation, List<LoggedObject> objects, Runnable onDone);
+
+  /**
+   * Runs {@code onDone} once {@code heir} inherits no further object of {@code log}, and has stored
+   * the head and the witness of each inherited one (R22). It never runs if that incarnation of this
+   * node ends first.
+   */
+  void finishInheritance(IncarnationId log, IncarnationId heir, Runnable onDone);
 
   /** Stores records that were found beyond a closed end in the bucket, unless they are erased. */
   void storeSalvage(ObjectKey objectKey, List<byte[]> records, Runnable onDone);

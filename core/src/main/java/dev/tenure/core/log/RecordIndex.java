@@ -36,6 +36,11 @@ public final class RecordIndex {
     return List.copyOf(locations.keySet());
   }
 
+  /** Returns the keys without those of stop records, which are in no history (R23). */
+  public List<ObjectKey> getWrittenKeys() {
+    return locations.keySet().stream().filter(key -> !key.isStopKey()).toList();
+  }
+
   /** Returns the position of the last record of an object among {@link #getObjectKeys}. */
   public Position getLastPosition(ObjectKey objectKey) {
     LongArrayList objectLocations = getLocations(objectKey);

@@ -8,6 +8,8 @@ import java.util.HexFormat;
 
 /** The first 128 bits of the SHA-256 of {@code TYPE/NAME}. Logs and bucket keys hold no names. */
 public record ObjectKey(long high, long low) {
+  private static final long STOP_MARKER = 0x544e53544f505245L;
+
   public static ObjectKey of(ObjectId objectId) {
     byte[] text = objectId.toString().getBytes(StandardCharsets.UTF_8);
     return read(new ByteReader(Sha256.computeDigest(text)));
@@ -29,6 +31,15 @@ public record ObjectKey(long high, long low) {
 
   public static int getShardIndex(ObjectId objectId, int shardCount) {
     return shardCount == 1 ? 0 : of(objectId).getShardIndex(shardCount);
+  }
+
+  /** Returns the key under which logs hold this object's stop records (R23). */
+  public ObjectKey getStopKey() {
+    return new ObjectKey(high, STOP_MARKER);
+  }
+
+  public boolean isStopKey() {
+    return low == STOP_MARKER;
   }
 
   public void write(ByteWriter writer) {

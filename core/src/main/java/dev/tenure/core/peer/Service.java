@@ -19,5 +19,6 @@ public enum Service {
   ECHO,
   INDIRECT_CALL,
   OBJECT_STATUS,
-  CLOCK
+  CLOCK,
+  HEIR_OFFER
 }

@@ -10,6 +10,7 @@ import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Peer;
+import dev.tenure.core.model.Succession;
 import dev.tenure.core.port.LoopBound;
 import dev.tenure.core.port.Scheduler;
 import java.util.ArrayList;
@@ -100,6 +101,11 @@ final class ShardCluster implements Cluster {
         scheduler,
         (target, reply) -> target.findUploadedEndIfExpired(incarnation, reply),
         callback);
+  }
+
+  @Override
+  public void readSuccession(IncarnationId incarnation, Consumer<Succession> callback) {
+    cluster.call(scheduler, (target, reply) -> target.readSuccession(incarnation, reply), callback);
   }
 
   @Override

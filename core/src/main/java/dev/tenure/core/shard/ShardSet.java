@@ -122,6 +122,13 @@ public final class ShardSet implements LogConsumer {
   }
 
   @Override
+  public void finishInheritance(IncarnationId log, IncarnationId heir, Runnable onDone) {
+    runOnAll(
+        (shard, onFinished) -> shard.getObjectHost().finishInheritance(log, heir, onFinished),
+        onDone);
+  }
+
+  @Override
   public void storeSalvage(ObjectKey objectKey, List<byte[]> records, Runnable onDone) {
     runOnShard(
         objectKey, (host, onStored) -> host.storeSalvage(objectKey, records, onStored), onDone);

@@ -17,6 +17,7 @@ import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.Peer;
+import dev.tenure.core.model.Succession;
 import dev.tenure.core.model.Verdict;
 import dev.tenure.core.port.Bucket.Found;
 import dev.tenure.core.storage.history.HistoryFuzzTargets;
@@ -208,7 +209,8 @@ final class FuzzTargets {
             point,
             6,
             7,
-            new Lease.Closure(2, 2, 5, Verdict.COMPLETE)),
+            new Lease.Closure(2, 2, 5, Verdict.COMPLETE),
+            Succession.NONE),
         stored -> {
           Lease lease = Lease.decode(INCARNATION, Optional.of(new Found(stored, "")));
           lease.dependsOn(2);

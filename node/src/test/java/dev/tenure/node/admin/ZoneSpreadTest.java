@@ -67,6 +67,7 @@ class ZoneSpreadTest {
         LogPoint.START,
         0,
         0,
+        null,
         null);
   }
 }

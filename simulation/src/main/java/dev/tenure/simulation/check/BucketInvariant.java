@@ -3,7 +3,9 @@ package dev.tenure.simulation.check;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.recovery.LossRecord;
+import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.Succession;
 import dev.tenure.core.model.Verdict;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryKeys;
@@ -119,9 +121,22 @@ public final class BucketInvariant implements BucketStore.Observer {
         || (isFrozen && !lease.ensemble().equals(previous.ensemble()))
         || (previous.isClosed()
             && !lease.getClosure().equals(previous.getClosure())
-            && !isLogRepair(previous, lease))) {
+            && !isLogRepair(previous, lease))
+        || (previous.isClosed()
+            && !hasSameHeirs(previous.getSuccession(), lease.getSuccession()))) {
       throw new Violation("P1", "%s has replaced %s", lease, previous);
     }
+  }
+
+  /** Heirs can only finish (R22). */
+  private static boolean hasSameHeirs(Succession previous, Succession succession) {
+    Succession expected = previous;
+    for (IncarnationId heir : previous.listUnfinishedHeirs()) {
+      if (!succession.listUnfinishedHeirs().contains(heir)) {
+        expected = expected.finishHeir(heir);
+      }
+    }
+    return expected.equals(succession);
   }
 
   /** An operator may lower the end of a log that is not drained, as a recorded loss (R10). */

@@ -15,7 +15,7 @@ import java.util.Set;
 /** Crashes, pauses and shutdowns. */
 final class ProcessFaults {
   private static final Set<String> RECOVERY_EVENTS =
-      Set.of("lease_revoked", "recovery_started", "log_closed");
+      Set.of("lease_revoked", "recovery_started", "log_closed", "object_inherited");
 
   private final Fleet fleet;
   private final World world;

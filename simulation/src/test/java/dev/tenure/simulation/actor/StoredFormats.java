@@ -3,8 +3,10 @@ package dev.tenure.simulation.actor;
 import dev.tenure.core.CoreConfig;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterIdentity;
+import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketStore;
+import java.util.List;
 
 /** Puts a fleet into the states of an upgrade. */
 final class StoredFormats {
@@ -19,6 +21,13 @@ final class StoredFormats {
         ClusterIdentity.KEY,
         bucket.getEtag(ClusterIdentity.KEY),
         Json.encode(identity, enabledFormat));
+    for (String key : List.copyOf(bucket.listKeys(Lease.PREFIX))) {
+      Lease lease = Lease.decode(key, bucket.getBody(key));
+      bucket.put(
+          key,
+          bucket.getEtag(key),
+          lease.transitionTo(lease.state(), lease.writerId(), lease.closure(), null).encode());
+    }
     setMaxFormat(objects, maxFormat);
     objects.fleet.getNodes().forEach(SimulatedNode::start);
     objects.waitUntilSettled();

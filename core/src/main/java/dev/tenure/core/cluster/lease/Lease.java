@@ -9,8 +9,10 @@ import dev.tenure.core.log.LogPoint;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.Peer;
+import dev.tenure.core.model.Succession;
 import dev.tenure.core.model.Verdict;
 import dev.tenure.core.port.Bucket.Found;
+import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.MalformedDataException;
 import java.time.Duration;
 import java.util.List;
@@ -34,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * @param checkpointedEnd every record below it is in a head. It is stated only while that is beyond
  *     {@code uploaded}, and is otherwise 0.
  * @param closure present from CLOSED on
+ * @param succession null unless the log may have heirs (R22), which requires its stop records. It
+ *     is empty before CLOSED.
  */
 public record Lease(
     IncarnationId incarnation,
@@ -49,7 +53,9 @@ public record Lease(
     LogPoint uploaded,
     long uploadedThroughMillis,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long checkpointedEnd,
-    @JsonSetter(nulls = Nulls.SET) @Nullable Closure closure) {
+    @JsonSetter(nulls = Nulls.SET) @Nullable Closure closure,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @JsonSetter(nulls = Nulls.SET)
+        @Nullable Succession succession) {
 
   public static final String PREFIX = "leases/";
 
@@ -102,6 +108,10 @@ public record Lease(
     return closure;
   }
 
+  public Succession getSuccession() {
+    return succession == null ? Succession.NONE : succession;
+  }
+
   public boolean isClosed() {
     return closure != null;
   }
@@ -130,6 +140,14 @@ public record Lease(
 
   /** Returns the next version. Equal arguments give equal bytes, so a retry is a resend (R4). */
   public Lease transitionTo(State nextState, UUID nextWriterId, @Nullable Closure nextClosure) {
+    return transitionTo(nextState, nextWriterId, nextClosure, succession);
+  }
+
+  public Lease transitionTo(
+      State nextState,
+      UUID nextWriterId,
+      @Nullable Closure nextClosure,
+      @Nullable Succession nextSuccession) {
     return new Lease(
         incarnation,
         owner,
@@ -144,17 +162,23 @@ public record Lease(
         uploaded,
         uploadedThroughMillis,
         checkpointedEnd,
-        nextClosure);
+        nextClosure,
+        nextSuccession);
   }
 
   public byte[] encode() {
-    return Json.encode(this);
+    return Json.encode(
+        this, succession == null ? FormatVersion.BASELINE : FormatVersion.SUCCESSION);
   }
 
   public static Lease decode(String key, byte[] stored) {
     Lease lease =
         Json.decode(
-            key, stored, Lease.class, Map.of("uploadedThroughMillis", 0L, "checkpointedEnd", 0L));
+            key,
+            stored,
+            Lease.class,
+            Map.of("uploadedThroughMillis", 0L, "checkpointedEnd", 0L),
+            "succession");
     if (lease.isClosed() != lease.state.hasClosure()) {
       throw new MalformedDataException(
           "cannot read %s: state=%s, closure=%s".formatted(key, lease.state, lease.closure));

@@ -34,9 +34,15 @@ public final class LeaseDirectory {
    *
    * @param renewalSeenNanos the owner sent its last successful renewal, as of this version, before
    *     this time
+   * @param revocationSeenNanos when this process first saw a state after ACTIVE; undefined before
+   *     that
    */
   public record Observation(
-      StoredLease stored, long firstSeenNanos, long lastSeenNanos, long renewalSeenNanos) {
+      StoredLease stored,
+      long firstSeenNanos,
+      long lastSeenNanos,
+      long renewalSeenNanos,
+      long revocationSeenNanos) {
     public Lease getLease() {
       return stored.lease();
     }
@@ -94,7 +100,10 @@ public final class LeaseDirectory {
             stored,
             known != null && unchanged ? known.firstSeenNanos() : nowNanos,
             nowNanos,
-            known != null && !isRenewed ? known.renewalSeenNanos() : nowNanos));
+            known != null && !isRenewed ? known.renewalSeenNanos() : nowNanos,
+            known != null && known.getLease().state() != Lease.State.ACTIVE
+                ? known.revocationSeenNanos()
+                : nowNanos));
     if (observations.size() > MAX_CACHED_LEASES) {
       observations.remove(observations.keySet().iterator().next());
     }
@@ -126,6 +135,16 @@ public final class LeaseDirectory {
                 && context.getNowNanos() - known.lastSeenNanos() >= maxAgeNanos);
     if (isDue && !isReading(incarnation)) {
       read(incarnation, _ -> {});
+    }
+  }
+
+  /** Reports a version that is closed, or was read after this call. */
+  public void readUnlessClosed(IncarnationId incarnation, Consumer<Lease> callback) {
+    Observation known = find(incarnation);
+    if (known != null && known.getLease().isClosed()) {
+      callback.accept(known.getLease());
+    } else {
+      readAgain(incarnation, read -> callback.accept(read.lease()));
     }
   }
 

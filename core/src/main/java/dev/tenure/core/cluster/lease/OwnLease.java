@@ -4,6 +4,7 @@ import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.log.LogPoint;
 import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.Succession;
 import dev.tenure.core.port.Bucket.Found;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.wire.MalformedDataException;
@@ -42,6 +43,7 @@ public final class OwnLease {
   private final Holder holder;
   private @Nullable StoredLease published;
   private Cancellable pending = Cancellable.NONE;
+  private boolean permitsHeirs;
   private boolean writing;
   private boolean renewalRequested;
   private long writeStartNanos;
@@ -80,7 +82,8 @@ public final class OwnLease {
             content.uploaded(),
             content.uploadedThroughMillis(),
             content.checkpointedEnd(),
-            null);
+            null,
+            permitsHeirs ? Succession.NONE : null);
     pending =
         new ConditionalWriter(context.ownLeaseBucket())
             .write(
@@ -94,6 +97,11 @@ public final class OwnLease {
                     case ConditionalWriter.Superseded(Found found) -> handleOtherVersion(found);
                   }
                 });
+  }
+
+  /** States from the next version on that the log has every stop record (R23). */
+  public void permitHeirs() {
+    permitsHeirs = true;
   }
 
   public void renewIfOlderThan(long nanos) {

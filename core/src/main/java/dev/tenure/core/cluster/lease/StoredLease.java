@@ -3,9 +3,11 @@ package dev.tenure.core.cluster.lease;
 import dev.tenure.core.log.LogPoint;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Peer;
+import dev.tenure.core.model.Succession;
 import dev.tenure.core.model.Verdict;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
+import dev.tenure.wire.MalformedDataException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -14,10 +16,15 @@ import java.util.List;
  * JSON codec runs too rarely to be compiled, and would stall their loops for milliseconds.
  */
 public record StoredLease(Lease lease, String etag) {
+  /** A state's code is its index, plus their count if a succession follows, which needs format 5. */
+  private static final List<Lease.State> STATES = List.of(Lease.State.values());
+
   public ByteWriter write(ByteWriter writer) {
+    Succession succession = lease.succession();
     lease.owner().write(writer.writeUuid(lease.incarnation().value()));
     writer.writeString(lease.applicationVersion()).writeLong(lease.durationMillis());
-    writer.writeEnum(lease.state()).writeUuid(lease.writerId()).writeLong(lease.counter());
+    writer.writeByte(STATES.indexOf(lease.state()) + (succession == null ? 0 : STATES.size()));
+    writer.writeUuid(lease.writerId()).writeLong(lease.counter());
     writer.writeVarint(lease.ensemble().size());
     for (Lease.Copy copy : lease.ensemble()) {
       copy.peer().write(writer.writeLong(copy.copyId()));
@@ -31,6 +38,9 @@ public record StoredLease(Lease lease, String etag) {
       writer.writeLong(closure.fenceSlot()).writeLong(closure.finalSlot());
       writer.writeLong(closure.endOffset()).writeEnum(closure.verdict());
     }
+    if (succession != null) {
+      succession.write(writer);
+    }
     return writer.writeString(etag);
   }
 
@@ -39,7 +49,11 @@ public record StoredLease(Lease lease, String etag) {
     Peer owner = Peer.read(reader);
     String applicationVersion = reader.readString();
     long durationMillis = reader.readLong();
-    Lease.State state = reader.readEnum(Lease.State.values());
+    int stateCode = reader.readByte();
+    if (stateCode >= 2 * STATES.size()) {
+      throw new MalformedDataException("unknown lease state: stateCode=" + stateCode);
+    }
+    Lease.State state = STATES.get(stateCode % STATES.size());
     var lease =
         new Lease(
             incarnation,
@@ -55,7 +69,8 @@ public record StoredLease(Lease lease, String etag) {
             LogPoint.read(reader),
             reader.readLong(),
             reader.readLong(),
-            state.hasClosure() ? readClosure(reader) : null);
+            state.hasClosure() ? readClosure(reader) : null,
+            stateCode < STATES.size() ? null : Succession.read(reader));
     return new StoredLease(lease, reader.readString());
   }
 

@@ -1,6 +1,7 @@
 package dev.tenure.core.cluster.placement;
 
 import dev.tenure.core.model.Member;
+import dev.tenure.core.model.Rendezvous;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

@@ -5,6 +5,7 @@ import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Peer;
+import dev.tenure.core.model.Rendezvous;
 import dev.tenure.core.port.ExpiringMap;
 import java.time.Duration;
 import java.util.Comparator;

@@ -71,6 +71,7 @@ final class LogDrain {
                     Map<ObjectKey, List<Position>> positions = loaded.index().getEpochEnds();
                     positions.putAll(loaded.oversizedEpochEnds());
                     return positions.entrySet().stream()
+                        .filter(entry -> !entry.getKey().isStopKey())
                         .map(
                             entry -> new LogConsumer.LoggedObject(entry.getKey(), entry.getValue()))
                         .filter(

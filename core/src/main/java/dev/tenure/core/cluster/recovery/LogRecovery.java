@@ -5,6 +5,8 @@ import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.lease.LeaseDirectory;
 import dev.tenure.core.cluster.lease.StoredLease;
 import dev.tenure.core.model.Peer;
+import dev.tenure.core.model.Pending;
+import dev.tenure.core.model.Succession;
 import dev.tenure.core.model.Verdict;
 import dev.tenure.core.port.Cancellable;
 import java.util.List;
@@ -27,17 +29,24 @@ final class LogRecovery implements Cancellable {
   private final Lease lease;
   private final CopyCollector collector;
   private final SlotFence fence;
+  private final HeirService heirs;
+
+  /** Selected beside the upload of the final segment. */
+  private final Pending<Succession> succession = new Pending<>();
+
   private final long startNanos;
   private final LeaseDirectory.Observation observation;
   private long graceUsedNanos;
   private long lastTickNanos;
   private int tickCount;
   private boolean isUploadingPart;
+  private boolean isSelectingHeirs;
   private boolean collecting = true;
   private boolean cancelled;
   private boolean readingAbandonedDisks;
 
-  LogRecovery(RecoveryContext context, LeaseDirectory.Observation observation) {
+  LogRecovery(RecoveryContext context, HeirService heirs, LeaseDirectory.Observation observation) {
+    this.heirs = heirs;
     this.context = context;
     this.cluster = context.cluster();
     this.revoked = observation.stored();
@@ -151,6 +160,10 @@ final class LogRecovery implements Cancellable {
   private void fenceSlots(Verdict verdict) {
     collecting = false;
     collector.stop();
+    if (verdict == Verdict.COMPLETE && lease.succession() != null) {
+      isSelectingHeirs = true;
+      heirs.selectHeirs(lease, succession::complete);
+    }
     fence.endLog(collector.getUploaded(), verdict);
   }
 
@@ -158,7 +171,10 @@ final class LogRecovery implements Cancellable {
     collecting = false;
     collector.stop();
     if (closure.verdict() == Verdict.COMPLETE) {
-      closeLease(closure);
+      if (!isSelectingHeirs) {
+        succession.complete(Succession.NONE);
+      }
+      succession.await(selected -> closeLease(revoked, closure, selected));
       return;
     }
     // A late recoverer can fill a slot that a drain has emptied. Only a lease that is still REVOKED
@@ -183,18 +199,25 @@ final class LogRecovery implements Cancellable {
         collector.getMissingDisks());
     cluster.events().recordEvent("loss_declared");
     LossRecord.create(lease, closure, cluster, collector.getMissingDisks(), List.of())
-        .store(cluster.recoveryBucket(), () -> closeLease(closure));
+        .store(cluster.recoveryBucket(), () -> closeLease(revoked, closure, Succession.NONE));
   }
 
-  private void closeLease(Lease.Closure closure) {
+  private void closeLease(StoredLease expected, Lease.Closure closure, Succession selected) {
     if (cancelled) {
       return;
     }
-    Lease closed = lease.transitionTo(Lease.State.CLOSED, cluster.localPeer().processId(), closure);
+    Lease closed =
+        expected
+            .lease()
+            .transitionTo(
+                Lease.State.CLOSED,
+                cluster.localPeer().processId(),
+                closure,
+                expected.lease().succession() == null ? null : selected);
     context
         .leases()
         .write(
-            revoked,
+            expected,
             closed,
             current -> {
               if (current.lease().equals(closed)) {
@@ -206,6 +229,9 @@ final class LogRecovery implements Cancellable {
                     getStatus().waitedMillis());
                 cluster.events().recordEvent("log_closed");
                 context.announceLease(current);
+              } else if (current.lease().state() == Lease.State.REVOKED) {
+                // A forced deletion has forbidden heirs.
+                closeLease(current, closure, Succession.NONE);
               } else {
                 cluster.events().recordEvent("recovery_raced");
               }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,16 +42,20 @@ public final class RecoveryCoordinator {
   private final LogConsumer consumer;
   private final CopyIndexer indexer;
   private final TailService tails;
+  private final HeirService heirs;
   private final Map<IncarnationId, TrackedLog> logs = new LinkedHashMap<>();
   private @Nullable IncarnationId localIncarnation;
   private boolean leaving;
 
-  public RecoveryCoordinator(RecoveryContext context, LogConsumer consumer) {
+  /** {@code isAvailable} tells whether this node accepts objects. */
+  public RecoveryCoordinator(
+      RecoveryContext context, LogConsumer consumer, BooleanSupplier isAvailable) {
     this.context = context;
     this.cluster = context.cluster();
     this.consumer = consumer;
     this.indexer = new CopyIndexer(context);
     this.tails = new TailService(context, indexer);
+    this.heirs = new HeirService(context, consumer, isAvailable);
     new SealService(context).register();
     cluster
         .messenger()
@@ -66,6 +71,10 @@ public final class RecoveryCoordinator {
   /** Names the one incarnation of this disk that is not revoked, or null for none. */
   public void setLocalIncarnation(@Nullable IncarnationId incarnation) {
     localIncarnation = incarnation;
+  }
+
+  public HeirService getHeirs() {
+    return heirs;
   }
 
   public void beginLeaving() {
@@ -105,17 +114,31 @@ public final class RecoveryCoordinator {
     if (known != null
         && (known.getLease().state() != Lease.State.ACTIVE
             || cluster.getNowNanos() - known.lastSeenNanos() < ACTIVE_CACHE_NANOS)) {
-      resolveLease(known.getLease(), callback);
+      resolveLease(known, callback);
     } else {
-      context.leases().read(incarnation, stored -> resolveLease(stored.lease(), callback));
+      context
+          .leases()
+          .read(
+              incarnation,
+              _ ->
+                  resolveLease(
+                      Objects.requireNonNull(context.leases().find(incarnation)), callback));
     }
   }
 
   public Optional<LogPoint> findUploadedEndIfExpired(IncarnationId incarnation) {
-    return Optional.ofNullable(context.leases().find(incarnation))
-        .filter(known -> known.getLease().state() == Lease.State.REVOKED)
-        .filter(known -> known.isExpiredForOwner(cluster.getNowNanos()))
-        .map(known -> known.getLease().uploaded());
+    Observation known = context.leases().find(incarnation);
+    if (known == null
+        || known.getLease().state() != Lease.State.REVOKED
+        || !known.isExpiredForOwner(cluster.getNowNanos())) {
+      return Optional.empty();
+    }
+    Lease lease = known.getLease();
+    if (lease.succession() == null) {
+      return Optional.of(lease.uploaded());
+    }
+    track(incarnation).forbidHeirs(known.stored());
+    return Optional.empty();
   }
 
   public void fetchTail(
@@ -188,11 +211,12 @@ public final class RecoveryCoordinator {
     return logs.values().stream().map(TrackedLog::getRecovery).filter(Objects::nonNull).toList();
   }
 
-  private void resolveLease(Lease lease, Consumer<Cluster.Resolution> callback) {
+  private void resolveLease(Observation known, Consumer<Cluster.Resolution> callback) {
+    Lease lease = known.getLease();
     switch (lease.state()) {
       case ACTIVE -> callback.accept(new Cluster.Active(lease.getMember()));
       case REVOKED -> track(lease.incarnation()).addWaiter(lease, callback);
-      case CLOSED, DRAINED -> callback.accept(new Cluster.Closed(lease.getClosure().verdict()));
+      case CLOSED, DRAINED -> callback.accept(TrackedLog.describeClosure(known));
     }
   }
 
@@ -209,6 +233,10 @@ public final class RecoveryCoordinator {
     IncarnationId incarnation = lease.incarnation();
     if (!context.copies().getCopies(incarnation).isEmpty()) {
       context.copies().seal(incarnation);
+      track(incarnation);
+    }
+    if (!lease.getSuccession().listUnfinishedHeirs().isEmpty()) {
+      // Requests follow the heirs until this node has seen them finish.
       track(incarnation);
     }
     if (lease.state() == Lease.State.DRAINED) {
@@ -230,6 +258,6 @@ public final class RecoveryCoordinator {
 
   private TrackedLog track(IncarnationId incarnation) {
     return logs.computeIfAbsent(
-        incarnation, _ -> new TrackedLog(context, incarnation, tails, consumer));
+        incarnation, _ -> new TrackedLog(context, incarnation, tails, heirs, consumer));
   }
 }

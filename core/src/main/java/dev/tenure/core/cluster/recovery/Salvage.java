@@ -102,7 +102,7 @@ final class Salvage {
 
   private void storeRecords(RecordIndex index) {
     Countdown.<ObjectKey>runAll(
-        index.getObjectKeys(),
+        index.getWrittenKeys(),
         MAX_CONCURRENT_OBJECTS,
         (key, onStored) -> consumer.storeSalvage(key, index.getRecords(key), onStored),
         () -> {
@@ -123,7 +123,7 @@ final class Salvage {
 
   private void deliverRecords(RecordIndex index) {
     Countdown.<ObjectKey>runAll(
-        index.getObjectKeys(),
+        index.getWrittenKeys(),
         (key, onDelivered) -> consumer.deliverSalvage(key, index.getRecords(key), onDelivered),
         this::startNextBatch);
   }

@@ -4,7 +4,6 @@ import dev.tenure.api.Position;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.lease.LeaseDirectory;
-import dev.tenure.core.cluster.lease.StoredLease;
 import dev.tenure.core.log.EntryWindow;
 import dev.tenure.core.log.TailPage;
 import dev.tenure.core.log.journal.LogCopy;
@@ -198,12 +197,7 @@ final class TailService {
 
   /** The caller knows that the lease is closed, so a read that starts now shows it. */
   private void getClosedLease(IncarnationId incarnation, Consumer<Lease> callback) {
-    LeaseDirectory.Observation known = context.leases().find(incarnation);
-    if (known != null && known.getLease().isClosed()) {
-      callback.accept(known.getLease());
-    } else {
-      context.leases().readAgain(incarnation, (StoredLease read) -> callback.accept(read.lease()));
-    }
+    context.leases().readUnlessClosed(incarnation, callback);
   }
 
   private void serve(ByteReader message, Consumer<ByteWriter> reply) {

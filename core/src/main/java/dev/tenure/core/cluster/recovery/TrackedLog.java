@@ -5,6 +5,7 @@ import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.LogConsumer;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.lease.LeaseDirectory.Observation;
+import dev.tenure.core.cluster.lease.StoredLease;
 import dev.tenure.core.log.journal.LogCopy;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Peer;
@@ -34,6 +35,7 @@ final class TrackedLog {
   private final ClusterContext cluster;
   private final IncarnationId incarnation;
   private final TailService tails;
+  private final HeirService heirs;
   private final LogConsumer consumer;
   private final List<Consumer<Cluster.Resolution>> waiters = new ArrayList<>();
 
@@ -46,13 +48,19 @@ final class TrackedLog {
   private Step salvage = Step.PENDING;
   private long salvagedOffset = Long.MAX_VALUE;
   private long trackedUntilNanos;
+  private boolean isForbiddingHeirs;
 
   TrackedLog(
-      RecoveryContext context, IncarnationId incarnation, TailService tails, LogConsumer consumer) {
+      RecoveryContext context,
+      IncarnationId incarnation,
+      TailService tails,
+      HeirService heirs,
+      LogConsumer consumer) {
     this.context = context;
     this.cluster = context.cluster();
     this.incarnation = incarnation;
     this.tails = tails;
+    this.heirs = heirs;
     this.consumer = consumer;
     this.delayFactor = 1 + cluster.random().nextDouble();
     this.trackedUntilNanos = cluster.getNowNanos();
@@ -78,6 +86,26 @@ final class TrackedLog {
       tails.connectToServers(revoked);
     }
     waiters.add(waiter);
+  }
+
+  static Cluster.Closed describeClosure(Observation closed) {
+    Lease lease = closed.getLease();
+    return new Cluster.Closed(
+        lease.getClosure().verdict(), lease.getSuccession(), closed.revocationSeenNanos());
+  }
+
+  /** A forced deletion may replace a head before the lease is closed, which no heir would see. */
+  void forbidHeirs(StoredLease revoked) {
+    if (!isForbiddingHeirs) {
+      isForbiddingHeirs = true;
+      Lease lease = revoked.lease();
+      context
+          .leases()
+          .write(
+              revoked,
+              lease.transitionTo(Lease.State.REVOKED, lease.writerId(), null, null),
+              _ -> {});
+    }
   }
 
   void keepTracking(long durationNanos) {
@@ -154,7 +182,7 @@ final class TrackedLog {
     if (known.getLease().isClosed()) {
       advanceClosed(known);
     } else if (recovery == null && isTurnDue(known, 0, getRecoveryDelayNanos())) {
-      recovery = new LogRecovery(context, known);
+      recovery = new LogRecovery(context, heirs, known);
       recovery.start();
     }
   }
@@ -191,10 +219,16 @@ final class TrackedLog {
     }
     List<Consumer<Cluster.Resolution>> callbacks = List.copyOf(waiters);
     waiters.clear();
-    callbacks.forEach(waiter -> waiter.accept(new Cluster.Closed(lease.getClosure().verdict())));
+    callbacks.forEach(waiter -> waiter.accept(describeClosure(known)));
+    if (!drained && !heirs.advanceSuccession(lease)) {
+      return;
+    }
     // Waiting clients activate their objects before the drain competes with them.
     boolean hasTails = !drained && lease.getClosure().endOffset() > lease.floor().offset();
-    long firstDelayNanos = hasTails ? 2 * cluster.config().suspicionTimeout().toNanos() : 0;
+    long firstDelayNanos =
+        hasTails && lease.getSuccession().heirs().isEmpty()
+            ? 2 * cluster.config().suspicionTimeout().toNanos()
+            : 0;
     long standbyDelayNanos =
         cluster.config().getRevocationNanos() * (hasCopy() || drained ? 1 : 3) / 2;
     if (drain == Step.PENDING

@@ -111,7 +111,7 @@ public final class ObjectHost<R extends ResidentObject>
       NodeContext node, ActivationConfig config, ResidentFactory<R> factory, Placement placement) {
     host = HostContext.create(node, config, factory, placement);
     drainer = new LogDrainer(host);
-    commands = new ObjectCommands<>(host, this, this::findObject);
+    commands = new ObjectCommands<>(host, this, this::findObject, this::reportLostHead);
   }
 
   /** Registers with the cluster. It is called before the cluster starts its first incarnation. */
@@ -137,7 +137,10 @@ public final class ObjectHost<R extends ResidentObject>
               }
             });
     OwnerSearch.registerHandler(
-        host, this::findObject, id -> current != null && current.locator().isAcquiring(id));
+        host,
+        this::findObject,
+        this::reportLostHead,
+        id -> current != null && current.locator().isAcquiring(id));
     host.images().loadIndex();
     if (host.node().shardIndex() == 0) {
       new HoldSweeper(host.backgroundStore(), () -> current != null).scheduleSweep();
@@ -305,6 +308,13 @@ public final class ObjectHost<R extends ResidentObject>
   }
 
   @Override
+  public void finishInheritance(IncarnationId log, IncarnationId heir, Runnable onDone) {
+    if (current != null && current.ownership().getLog().getIncarnation().equals(heir)) {
+      current.ownership().getInheritances().finishInheritance(log, onDone);
+    }
+  }
+
+  @Override
   public void storeSalvage(ObjectKey objectKey, List<byte[]> records, Runnable onDone) {
     new LossReporter(host, objectKey).salvageRecords(records, onDone);
   }
@@ -316,6 +326,12 @@ public final class ObjectHost<R extends ResidentObject>
 
   private @Nullable ClaimedObject<R> findObject(ObjectId objectId) {
     return current == null ? null : current.ownership().findObject(objectId);
+  }
+
+  private void reportLostHead(ObjectId objectId) {
+    if (current != null) {
+      current.locator().reportLostHead(objectId);
+    }
   }
 
   private void continueDrain() {

@@ -5,10 +5,10 @@ import static dev.tenure.core.object.lifecycle.CommandResults.withValue;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
-import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
+import dev.tenure.core.model.Succession.HeirLog;
 import dev.tenure.core.object.lifecycle.ObjectCommand.Done;
 import dev.tenure.core.object.lifecycle.ObjectCommand.Failed;
 import dev.tenure.core.object.lifecycle.ObjectCommand.Result;
@@ -17,6 +17,7 @@ import dev.tenure.core.object.ownership.HostContext;
 import dev.tenure.core.object.ownership.ObjectEraser;
 import dev.tenure.core.object.ownership.OwnerSearch;
 import dev.tenure.core.object.ownership.ResidentObject;
+import dev.tenure.core.object.ownership.TailResolver;
 import dev.tenure.core.object.ownership.Tombstones;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadCheck;
@@ -28,7 +29,11 @@ import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -39,14 +44,19 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: the object's shard.
  */
 final class DeletionCommands<R extends ResidentObject> {
+  private static final long HEIR_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private final HostContext<R> host;
+  private final Consumer<ObjectId> onLostHead;
   private final CommandRouter<R> router;
   private final Function<ObjectId, @Nullable ClaimedObject<R>> objectFinder;
 
   DeletionCommands(
       HostContext<R> host,
       CommandRouter<R> router,
-      Function<ObjectId, @Nullable ClaimedObject<R>> objectFinder) {
+      Function<ObjectId, @Nullable ClaimedObject<R>> objectFinder,
+      Consumer<ObjectId> onLostHead) {
+    this.onLostHead = onLostHead;
     this.host = host;
     this.router = router;
     this.objectFinder = objectFinder;
@@ -114,9 +124,9 @@ final class DeletionCommands<R extends ResidentObject> {
       } else if (head.isTombstone()) {
         eraseRemains(id, status.stored(), callback);
       } else if (owner == null) {
-        deleteUnowned(status);
+        deleteUnowned(status, 0);
       } else {
-        resolveOwner(status, owner);
+        resolveOwner(status);
       }
     }
 
@@ -130,6 +140,7 @@ final class DeletionCommands<R extends ResidentObject> {
         deleteOnOwner();
         return;
       }
+      onLostHead.accept(id);
       OwnerSearch.findOwnerOfLostHead(
           host,
           id,
@@ -153,35 +164,77 @@ final class DeletionCommands<R extends ResidentObject> {
                 if (status instanceof HeadStatus.Intact && page.entries().isEmpty()) {
                   callback.accept(CommandResults.createNotFound(id));
                 } else {
-                  deleteUnowned(status);
+                  deleteUnowned(status, 0);
                 }
               });
     }
 
     /** The head of an object that was idle when its owner crashed goes on naming that owner. */
-    private void resolveOwner(HeadStatus status, IncarnationId owner) {
-      Runnable deleteHere = () -> deleteUnowned(status);
-      Runnable deleteOnOwner = this::deleteOnOwner;
-      // The result is empty if the log cannot be closed.
-      var resolved = new Pending<Optional<Cluster.Resolution>>();
+    private void resolveOwner(HeadStatus status) {
+      Head head = status.stored().head();
+      // The result is empty if a log cannot be closed.
+      var resolved = new Pending<Optional<TailResolver.Result>>();
       resolved.await(
-          resolution -> {
-            if (resolution.isEmpty()) {
-              deleteHere.run();
-            } else if (resolution.get() instanceof Cluster.Closed) {
-              new TailProbe(host, owner)
-                  .findReadableTail(
-                      key,
-                      status.stored().head(),
-                      hasTail -> (hasTail ? deleteOnOwner : deleteHere).run());
-            } else {
-              deleteOnOwner.run();
+          result -> {
+            switch (result.orElse(null)) {
+              case null -> deleteAfterHeir(status);
+              case TailResolver.Owned _ -> deleteOnOwner();
+              // The heir soon claims the head or finishes, also if it cannot run the object.
+              case TailResolver.Inherited _ ->
+                  host.scheduler().schedule(HEIR_POLL_NANOS, () -> readStatus(this::handleStatus));
+              case TailResolver.Closed closed -> probeTails(status, closed.heirLog());
             }
           });
-      new RecoveryProbe(host, owner, () -> resolved.isComplete() || router.isExpired(deadlineNanos))
-          .awaitBlockedRecovery(() -> resolved.complete(Optional.empty()));
+      Consumer<IncarnationId> probeRecovery =
+          log ->
+              new RecoveryProbe(
+                      host, log, () -> resolved.isComplete() || router.isExpired(deadlineNanos))
+                  .awaitBlockedRecovery(() -> resolved.complete(Optional.empty()));
+      new TailResolver(host.cluster(), key, head, probeRecovery)
+          .resolveTail(null, result -> resolved.complete(Optional.of(result)));
+    }
+
+    /** An activation deletes the object if there is a tail, and all of it can be read. */
+    private void probeTails(HeadStatus status, @Nullable HeirLog heirLog) {
+      Head head = status.stored().head();
+      Consumer<TailProbe.Finding> decide =
+          finding -> {
+            if (finding == TailProbe.Finding.READABLE) {
+              deleteOnOwner();
+            } else {
+              deleteAfterHeir(status);
+            }
+          };
+      new TailProbe(host, Objects.requireNonNull(head.owner()))
+          .probeTail(
+              key,
+              head.getTailStart(),
+              first -> {
+                if (heirLog == null) {
+                  decide.accept(first);
+                } else {
+                  new TailProbe(host, heirLog.incarnation())
+                      .probeTail(
+                          key,
+                          new Position(heirLog.epoch(), 0),
+                          second -> decide.accept(Collections.max(List.of(first, second))));
+                }
+              });
+    }
+
+    /**
+     * Deletes an object whose head names a log that can get no further heir. The tombstone covers
+     * the epoch of that log's heir (R22).
+     */
+    private void deleteAfterHeir(HeadStatus status) {
+      Head head = status.stored().head();
       host.cluster()
-          .resolveIncarnation(owner, resolution -> resolved.complete(Optional.of(resolution)));
+          .readSuccession(
+              Objects.requireNonNull(head.owner()),
+              succession -> {
+                HeirLog heirLog = succession.findHeirLog(key, head.epoch());
+                deleteUnowned(status, heirLog == null ? 0 : heirLog.epoch());
+              });
     }
 
     /**
@@ -211,7 +264,7 @@ final class DeletionCommands<R extends ResidentObject> {
     }
 
     /** Needs no activation, so it also deletes an object that is damaged or of a retired type. */
-    private void deleteUnowned(HeadStatus status) {
+    private void deleteUnowned(HeadStatus status, long heirEpoch) {
       Tombstones.buildTombstone(
           host,
           key,
@@ -221,7 +274,9 @@ final class DeletionCommands<R extends ResidentObject> {
             if (router.isExpired(deadlineNanos)) {
               callback.accept(createUnknown(id));
             } else {
-              writeTombstone(status.stored(), coverUnknownEpochs(tombstone, status));
+              writeTombstone(
+                  status.stored(),
+                  coverUnknownEpochs(tombstone.skipEpochsBelow(heirEpoch + 1), status));
             }
           });
     }

@@ -1,14 +1,14 @@
 package dev.tenure.core.object.lifecycle;
 
 import dev.tenure.api.Position;
-import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.cluster.LogConsumer.LoggedObject;
 import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
-import dev.tenure.core.model.Verdict;
+import dev.tenure.core.model.Succession.HeirLog;
 import dev.tenure.core.object.ownership.HostContext;
 import dev.tenure.core.object.ownership.LossReporter;
+import dev.tenure.core.object.ownership.TailResolver;
 import dev.tenure.core.object.ownership.Takeover;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.storage.history.Head;
@@ -22,10 +22,11 @@ import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.StoredHead;
-import dev.tenure.core.storage.state.WriteRecord;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,7 +44,6 @@ public final class LogDrainer {
   private static final int MAX_CONCURRENT_OBJECTS = 64;
 
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final int SALVAGE_PAGE_BYTES = 256 << 10;
 
   /** An unreadable head may be an error in transit. */
   private static final int UNREADABLE_RETRY_COUNT = 2;
@@ -102,17 +102,16 @@ public final class LogDrainer {
         case Success<HeadStatus>(HeadStatus.Intact intact)
             when isWitnessLagging(intact.witness(), intact.stored().head()) ->
             host.witnesses().confirmClaim(objectKey, intact.stored().head(), this::checkHead);
-        case Success<HeadStatus>(HeadStatus status) when needsTail(status) ->
-            host.cluster()
-                .resolveIncarnation(
-                    incarnation,
-                    resolution -> {
-                      switch (resolution) {
-                        case Cluster.Closed(Verdict verdict) -> moveTail(status.stored(), verdict);
-                        case Cluster.Active _ -> retryLater("the lease still reads as active");
-                      }
-                    });
-        case Success<HeadStatus>(HeadStatus status) -> salvageMissingRecords(status.stored());
+        case Success<HeadStatus>(HeadStatus status) ->
+            checkNeedsTail(
+                status,
+                needsTail -> {
+                  if (needsTail) {
+                    resolveTail(status.stored());
+                  } else {
+                    salvageMissingRecords(status.stored());
+                  }
+                });
       }
     }
 
@@ -124,20 +123,50 @@ public final class LogDrainer {
               && witness.lastPosition().sequence() < head.getLastPosition().sequence());
     }
 
-    /** This drain's own change of the witness does not count against a head that was put back. */
-    private boolean needsTail(HeadStatus status) {
-      return incarnation.equals(status.stored().head().owner())
-          && (status instanceof HeadStatus.Intact || hasSalvaged);
+    /**
+     * Reports whether the head leads to this log: it names the log, or one whose heir the log is
+     * (R22). This drain's own change of the witness does not count against a head that was put
+     * back.
+     */
+    private void checkNeedsTail(HeadStatus status, Consumer<Boolean> callback) {
+      Head head = status.stored().head();
+      IncarnationId owner = head.owner();
+      if (owner == null || !(status instanceof HeadStatus.Intact || hasSalvaged)) {
+        callback.accept(false);
+      } else if (owner.equals(incarnation) || selectMissingEnds(head).isEmpty()) {
+        callback.accept(owner.equals(incarnation));
+      } else {
+        host.cluster()
+            .readSuccession(
+                owner,
+                succession -> {
+                  HeirLog heirLog = succession.findHeirLog(objectKey, head.epoch());
+                  callback.accept(heirLog != null && heirLog.incarnation().equals(incarnation));
+                });
+      }
     }
 
-    private void moveTail(StoredHead stored, Verdict verdict) {
-      var takeover = new Takeover(host, store, objectKey, stored.head());
+    private void resolveTail(StoredHead stored) {
+      new TailResolver(host.cluster(), objectKey, stored.head())
+          .resolveTail(
+              null,
+              result -> {
+                if (result instanceof TailResolver.Closed closed) {
+                  moveTail(stored, closed.heirLog());
+                } else {
+                  retryLater("a lease still reads as active");
+                }
+              });
+    }
+
+    private void moveTail(StoredHead stored, @Nullable HeirLog heirLog) {
+      var takeover = new Takeover(host, store, objectKey, stored.head(), heirLog);
       takeover.fetchTail(
           result -> {
             if (result instanceof Success<History>(History history)
-                && !history.getLast().position().equals(stored.head().getLastPosition())) {
+                && (!history.getLast().position().equals(stored.head().getLastPosition())
+                    || takeover.hasSalvagedTail())) {
               takeover.prepareHead(
-                  verdict,
                   host.config().history().inlineBytes(),
                   head -> {
                     takeover.close();
@@ -213,34 +242,7 @@ public final class LogDrainer {
     private void salvageEpoch(Head head, Position end, Runnable onSalvaged) {
       Position surviving = Objects.requireNonNull(head.findUnexplainedLoss(end));
       long sequence = surviving.epoch() == end.epoch() ? surviving.sequence() : 0;
-      salvagePage(new Position(end.epoch(), sequence), SALVAGE_PAGE_BYTES, onSalvaged);
-    }
-
-    private void salvagePage(Position after, long maxBytes, Runnable onSalvaged) {
-      host.cluster()
-          .fetchTail(
-              incarnation,
-              objectKey,
-              after,
-              maxBytes,
-              page -> {
-                List<byte[]> records = page.records();
-                Position end =
-                    records.isEmpty() ? after : WriteRecord.peekPosition(records.getLast());
-                Runnable next =
-                    page.isLast()
-                        ? onSalvaged
-                        : () ->
-                            salvagePage(
-                                end,
-                                Math.max(SALVAGE_PAGE_BYTES, page.nextRecordBytes()),
-                                onSalvaged);
-                if (records.isEmpty()) {
-                  next.run();
-                } else {
-                  reporter.salvageRecords(records, next);
-                }
-              });
+      reporter.salvageTail(incarnation, new Position(end.epoch(), sequence), onSalvaged);
     }
 
     private void retryLater(String reason) {

@@ -47,12 +47,13 @@ public final class ObjectCommands<R extends ResidentObject> {
   public ObjectCommands(
       HostContext<R> host,
       ObjectDirectory<R> directory,
-      Function<ObjectId, @Nullable ClaimedObject<R>> objectFinder) {
+      Function<ObjectId, @Nullable ClaimedObject<R>> objectFinder,
+      Consumer<ObjectId> onLostHead) {
     this.host = host;
     this.router = new CommandRouter<>(host, directory, objectFinder, this::runCommand);
     this.editRunner = new EditRunner<>(router);
     this.restores = new RestoreCommands<>(router, editRunner);
-    this.deletions = new DeletionCommands<>(host, router, objectFinder);
+    this.deletions = new DeletionCommands<>(host, router, objectFinder, onLostHead);
     this.purges = new PurgeCommands<>(host, router);
     this.salvage = new SalvageCommands<>(host, router, editRunner, this::activateObject);
   }

@@ -1,12 +1,12 @@
 package dev.tenure.core.object.lifecycle;
 
+import dev.tenure.api.Position;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.log.segment.SegmentScan;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
 import dev.tenure.core.object.ownership.HostContext;
-import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryResult;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -27,20 +27,29 @@ record TailProbe(HostContext<?> host, IncarnationId incarnation) {
   /** The memory of these segments is not reserved. */
   static final int SCAN_WINDOW = 1;
 
-  void findReadableTail(ObjectKey key, Head head, Consumer<Boolean> callback) {
-    var hasTail = new Pending<Boolean>();
-    var timer = host.scheduler().schedule(SCAN_DELAY_NANOS, () -> readLease(hasTail));
-    hasTail.await(callback.andThen(_ -> timer.cancel()));
+  /** For the tails of two logs, a later constant overrides an earlier one. */
+  enum Finding {
+    EMPTY,
+    READABLE,
+    UNREADABLE
+  }
+
+  void probeTail(ObjectKey key, Position after, Consumer<Finding> callback) {
+    var finding = new Pending<Finding>();
+    var timer = host.scheduler().schedule(SCAN_DELAY_NANOS, () -> readLease(finding));
+    finding.await(callback.andThen(_ -> timer.cancel()));
     host.cluster()
         .fetchTail(
             incarnation,
             key,
-            head.getTailStart(),
+            after,
             1,
-            page -> hasTail.complete(!page.isLast() || !page.records().isEmpty()));
+            page ->
+                finding.complete(
+                    page.isLast() && page.records().isEmpty() ? Finding.EMPTY : Finding.READABLE));
   }
 
-  private void readLease(Pending<Boolean> hasTail) {
+  private void readLease(Pending<Finding> finding) {
     host.node()
         .backgroundBucket()
         .get(
@@ -52,12 +61,12 @@ record TailProbe(HostContext<?> host, IncarnationId incarnation) {
                         result -> {
                           if (result instanceof HistoryResult.Success<Lease>(Lease lease)
                               && lease.state() == Lease.State.CLOSED) {
-                            scanSegments(lease, hasTail);
+                            scanSegments(lease, finding);
                           }
                         }));
   }
 
-  private void scanSegments(Lease closed, Pending<Boolean> hasTail) {
+  private void scanSegments(Lease closed, Pending<Finding> finding) {
     long endOffset = closed.getClosure().endOffset();
     new SegmentScan(
             host.node().backgroundBucket(),
@@ -65,10 +74,10 @@ record TailProbe(HostContext<?> host, IncarnationId incarnation) {
             incarnation,
             closed.floor(),
             SCAN_WINDOW,
-            segment -> () -> !hasTail.isComplete() && segment.run().getEndOffset() < endOffset,
+            segment -> () -> !finding.isComplete() && segment.run().getEndOffset() < endOffset,
             end -> {
               if (!(end instanceof SegmentScan.Stopped)) {
-                hasTail.complete(false);
+                finding.complete(Finding.UNREADABLE);
               }
             })
         .start();

@@ -2,13 +2,12 @@ package dev.tenure.core.object.ownership;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
-import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.InvariantViolationException;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
-import dev.tenure.core.model.Verdict;
+import dev.tenure.core.model.Succession.HeirLog;
 import dev.tenure.core.object.ownership.ObjectDirectory.Failed;
 import dev.tenure.core.object.ownership.ObjectDirectory.Local;
 import dev.tenure.core.object.ownership.ObjectDirectory.Location;
@@ -68,6 +67,9 @@ public final class Activation<R extends ResidentObject> {
     /** Replaces this activation, which has cancelled itself, with a new one. */
     void restartActivation();
 
+    /** Makes {@link #selectPlacement} keep the object if this node can host it. */
+    void preferLocalNode();
+
     /** Whether a waiting request may create the object. */
     boolean mayCreate();
 
@@ -98,6 +100,10 @@ public final class Activation<R extends ResidentObject> {
   private final LoadMemory memory;
   private final ActivationQueue.Ticket ticket;
   private Cancellable prefetchTimer = Cancellable.NONE;
+
+  /** When the search for the head started; null if that head must not be inherited. */
+  private @Nullable Long searchStartNanos;
+
   private boolean hasBaseState;
   private boolean isClaiming;
   private boolean isSearching = true;
@@ -149,7 +155,12 @@ public final class Activation<R extends ResidentObject> {
     return isCancelled;
   }
 
+  void forbidInheritance() {
+    searchStartNanos = null;
+  }
+
   private void searchHead() {
+    searchStartNanos = host.scheduler().getMonotonicNanos();
     new HeadSearch(
             ownership, store, id, key, () -> isCancelled || ownership.isEnded(), this::handleSearch)
         .start(ticket::leaveStep);
@@ -261,7 +272,7 @@ public final class Activation<R extends ResidentObject> {
       return;
     }
     isSearching = isMember;
-    var closed = new Pending<Verdict>();
+    var closed = new Pending<TailResolver.Result>();
     var isTakeover = new Pending<Boolean>();
     var isResolved = new Pending<Boolean>();
     isTakeover.await(_ -> watchDeletion(stored, isResolved));
@@ -273,7 +284,7 @@ public final class Activation<R extends ResidentObject> {
                   if (!closed.isComplete()) {
                     prefetch(stored.head(), closed);
                   }
-                  closed.await(verdict -> takeOver(stored, verdict));
+                  closed.await(result -> takeOver(stored, result));
                 }));
     Cancellable timer =
         host.scheduler()
@@ -284,21 +295,24 @@ public final class Activation<R extends ResidentObject> {
                     isTakeover.complete(true);
                   }
                 });
-    host.cluster()
-        .resolveIncarnation(
-            owner,
-            resolution -> {
+    var local = new Member(ownership.getLog().getIncarnation(), host.cluster().getLocalPeer());
+    new TailResolver(host.cluster(), key, stored.head())
+        .resolveTail(
+            local,
+            result -> {
               isResolved.complete(true);
               timer.cancel();
               prefetchTimer.cancel();
               if (isCancelled) {
                 return;
               }
-              switch (resolution) {
-                case Cluster.Active(Member member) -> reportOwner(member);
-                case Cluster.Closed(Verdict verdict) -> {
+              switch (result) {
+                case TailResolver.Owned(Member member) -> reportOwner(member);
+                case TailResolver.Inherited inherited when !inherited.heir().equals(local) ->
+                    reportOwner(inherited.heir());
+                case TailResolver.Inherited _, TailResolver.Closed _ -> {
                   isSearching = false;
-                  closed.complete(verdict);
+                  closed.complete(result);
                   isTakeover.complete(true);
                 }
               }
@@ -341,7 +355,7 @@ public final class Activation<R extends ResidentObject> {
   }
 
   /** All objects of one log share the timeout, so later requests do not fill the memory again. */
-  private void prefetch(Head head, Pending<Verdict> closed) {
+  private void prefetch(Head head, Pending<TailResolver.Result> closed) {
     var history = new History(key, head.manifest());
     long remainingNanos = PREFETCH_TIMEOUT_NANOS - ticket.getStepAgeNanos();
     if (hasBaseState
@@ -358,7 +372,7 @@ public final class Activation<R extends ResidentObject> {
     prefetchTimer = host.scheduler().schedule(remainingNanos, () -> dropPrefetchedState(closed));
   }
 
-  private void dropPrefetchedState(Pending<Verdict> closed) {
+  private void dropPrefetchedState(Pending<TailResolver.Result> closed) {
     baseState.await(
         _ -> {
           if (!closed.isComplete()) {
@@ -371,11 +385,28 @@ public final class Activation<R extends ResidentObject> {
         });
   }
 
-  private void takeOver(StoredHead stored, Verdict verdict) {
+  private void takeOver(StoredHead stored, TailResolver.Result resolved) {
     isSearching = false;
-    var takeover = new Takeover(host, store, key, stored.head());
+    var isInheritable = new Pending<Boolean>();
+    if (resolved instanceof TailResolver.Inherited inherited) {
+      placer.preferLocalNode();
+      // The floor may have passed a checkpoint or a release that followed an earlier read.
+      if (searchStartNanos != null && searchStartNanos - inherited.revocationSeenNanos() < 0) {
+        host.recordEvent("inherited_head_reread");
+        searchHead();
+        return;
+      }
+      checkInheritable(stored.head(), isInheritable::complete);
+    }
+    var takeover =
+        new Takeover(
+            host,
+            store,
+            key,
+            stored.head(),
+            resolved instanceof TailResolver.Closed closed ? closed.heirLog() : null);
     memory.replaceTakeover(takeover);
-    int inlineBytes = host.config().history().claimInlineBytes();
+
     var isFetched = new Pending<Boolean>();
     // A forced deletion replaces the head of an object whose tail cannot be read.
     watchHead(
@@ -392,13 +423,122 @@ public final class Activation<R extends ResidentObject> {
           }
           isFetched.complete(true);
           switch (result) {
-            case Success<History>(History history) ->
-                claim(
-                    stored,
-                    history,
-                    takeover.getSchemaVersion(),
-                    onHead -> takeover.prepareHead(verdict, inlineBytes, onHead));
+            case Success<History>(History history)
+                when resolved instanceof TailResolver.Inherited inherited ->
+                isInheritable.await(
+                    mayInherit ->
+                        continueAsHeir(
+                            stored, history, takeover, mayInherit ? inherited.heirLog() : null));
+            case Success<History>(History history) -> claimWithTail(stored, history, takeover);
             case Failure<History> failure -> retryIfHeadChanged(stored, failure);
+          }
+        });
+  }
+
+  private void claimWithTail(StoredHead stored, History history, Takeover takeover) {
+    int inlineBytes = host.config().history().claimInlineBytes();
+    claim(
+        stored,
+        history,
+        takeover.getSchemaVersion(),
+        onHead -> takeover.prepareHead(inlineBytes, onHead));
+  }
+
+  /**
+   * Checks that the witness confirms the epoch of {@code head}, and that its owner has sent no CAS
+   * that ends it (R23).
+   */
+  private void checkInheritable(Head head, Consumer<Boolean> callback) {
+    IncarnationId log = Objects.requireNonNull(head.owner());
+    if (witness == null
+        || !witness.confirmsOwner(head)
+        || !ownership.getInheritances().isAvailable(log, key)) {
+      callback.accept(false);
+      return;
+    }
+    host.cluster()
+        .fetchTail(
+            log,
+            key.getStopKey(),
+            new Position(head.epoch(), 0),
+            0,
+            page -> {
+              if (!page.isLast()) {
+                host.recordEvent("stop_record_found");
+              }
+              callback.accept(page.isLast());
+            });
+  }
+
+  /**
+   * Starts the object before its claim if possible (R22). No other node may replace the head, so an
+   * heir that cannot host the object releases it.
+   *
+   * @param heirLog null if the object must be claimed first
+   */
+  private void continueAsHeir(
+      StoredHead stored, History history, Takeover takeover, @Nullable HeirLog heirLog) {
+    if (ownership.isEnded()) {
+      return;
+    }
+    Runnable claimFirst =
+        () -> {
+          ownership.getInheritances().markUsed(Objects.requireNonNull(stored.head().owner()), key);
+          if (findOtherLocation(history, takeover.getSchemaVersion()).orElse(null)
+              instanceof Remote<R> target) {
+            takeover.prepareHead(
+                host.config().history().inlineBytes(), head -> releaseTo(target, stored, head));
+          } else {
+            claimWithTail(stored, history, takeover);
+          }
+        };
+    takeIncomingMove();
+    if (heirLog == null || findOtherLocation(history, takeover.getSchemaVersion()).isPresent()) {
+      claimFirst.run();
+      return;
+    }
+    takeover.prepareInheritance(
+        stored,
+        heirLog,
+        prepared ->
+            prepared.ifPresentOrElse(
+                claim ->
+                    loadState(history).await(loaded -> startInherited(claim, loaded, claimFirst)),
+                claimFirst));
+  }
+
+  private void startInherited(
+      TrailingClaim claim, HistoryResult<StateSnapshot> loaded, Runnable claimFirst) {
+    Inheritances inheritances = ownership.getInheritances();
+    IncarnationId log = Objects.requireNonNull(claim.base().head().owner());
+    Head head = claim.createHead();
+    if (loaded instanceof Success<StateSnapshot>(StateSnapshot state)
+        && searchStartNanos != null
+        && findImageAheadOf(head) == null
+        && inheritances.isAvailable(log, key)) {
+      host.recordEvent("object_inherited");
+      inheritances.markUsed(log, key);
+      ClaimedObject<R> object = startObject(new StoredHead(head, null), state, claim);
+      inheritances.addClaim(log, object::completeClaim);
+      callback.accept(new Local<>(object.getResident()));
+    } else {
+      claimFirst.run();
+    }
+  }
+
+  private void releaseTo(Remote<R> target, StoredHead stored, Head released) {
+    store.writeNewEpoch(
+        key,
+        stored,
+        released,
+        result -> {
+          switch (result) {
+            case HistoryStore.Written _ -> {
+              host.recordEvent("heir_released_object");
+              host.witnesses().recordHead(key, released, () -> {});
+              callback.accept(target);
+            }
+            case HistoryStore.Replaced(HistoryResult<StoredHead> current) -> handleHead(current);
           }
         });
   }
@@ -470,14 +610,7 @@ public final class Activation<R extends ResidentObject> {
       return;
     }
     takeIncomingMove();
-    Failure<?> readFailure = ownership.getLoader().findReadFailure(key);
-    Optional<Location<R>> elsewhere =
-        readFailure != null
-            ? Optional.of(new Failed<>(readFailure.toError()))
-            : placer.selectPlacement(
-                schemaVersion,
-                hasBaseState ? 0 : ownership.getLoader().estimateStateBytes(history),
-                hasBaseState);
+    Optional<Location<R>> elsewhere = findOtherLocation(history, schemaVersion);
     IncarnationId incarnation = ownership.getLog().getIncarnation();
     if (elsewhere.isPresent() && !incarnation.equals(stored.head().owner())) {
       callback.accept(elsewhere.get());
@@ -517,12 +650,36 @@ public final class Activation<R extends ResidentObject> {
                         onResult)));
   }
 
+  /** Returns the answer if this node does not host the object. */
+  private Optional<Location<R>> findOtherLocation(History history, int schemaVersion) {
+    Failure<?> readFailure = ownership.getLoader().findReadFailure(key);
+    return readFailure != null
+        ? Optional.of(new Failed<>(readFailure.toError()))
+        : placer.selectPlacement(
+            schemaVersion,
+            hasBaseState ? 0 : ownership.getLoader().estimateStateBytes(history),
+            hasBaseState);
+  }
+
   /** An image has only committed writes, so it is evidence against a current head (R18). */
+  private @Nullable Position findImageAheadOf(Head head) {
+    Position imaged = host.images().findImagePosition(key);
+    return imaged == null || head.findUnexplainedLoss(imaged) == null ? null : imaged;
+  }
+
   private void writeClaim(
       StoredHead stored, Head claim, Consumer<HistoryStore.WriteResult> onResult) {
-    Position imaged = host.images().findImagePosition(key);
-    if (imaged == null || claim.findUnexplainedLoss(imaged) == null) {
-      store.writeNewEpoch(key, stored, claim, onResult);
+    Position imaged = findImageAheadOf(claim);
+    if (imaged == null) {
+      if (Objects.equals(stored.head().owner(), claim.owner())) {
+        ownership.commitStopRecord(
+            key,
+            stored.head().epoch(),
+            releaseFloor ->
+                store.writeNewEpoch(key, stored, claim, onResult.andThen(_ -> releaseFloor.run())));
+      } else {
+        store.writeNewEpoch(key, stored, claim, onResult);
+      }
       return;
     }
     isClaiming = false;
@@ -605,28 +762,39 @@ public final class Activation<R extends ResidentObject> {
     }
     Head head = claimed.head();
     switch (loaded) {
-      case Success<StateSnapshot>(StateSnapshot state) -> {
-        if (!state.getPosition().equals(head.getLastPosition())) {
-          throw new InvariantViolationException(
-              "loaded state is not at the end of the history: id=%s, state=%s, head=%s"
-                  .formatted(id, state.getPosition(), head.getLastPosition()));
-        }
-        var object = new ClaimedObject<>(ownership, id, key, claimed, new ObjectState(state));
-        object.start(memory.getReservation());
-        callback.accept(new Local<>(object.getResident()));
-      }
+      case Success<StateSnapshot>(StateSnapshot state) ->
+          callback.accept(new Local<>(startObject(claimed, state, null).getResident()));
       case Failure<StateSnapshot> failure ->
-          store.writeHead(
+          ownership.commitStopRecord(
               key,
-              claimed,
-              head.advance(head.manifest(), 0).withoutOwner(),
-              result -> {
-                if (result instanceof HistoryStore.Written(StoredHead released)) {
-                  host.witnesses().recordHead(key, released.head(), () -> {});
-                }
-                reportFailure(failure);
-              });
+              head.epoch(),
+              releaseFloor ->
+                  store.writeHead(
+                      key,
+                      claimed,
+                      head.advance(head.manifest(), 0).withoutOwner(),
+                      result -> {
+                        if (result instanceof HistoryStore.Written(StoredHead released)) {
+                          host.witnesses().recordHead(key, released.head(), releaseFloor);
+                        } else {
+                          releaseFloor.run();
+                        }
+                        reportFailure(failure);
+                      }));
     }
+  }
+
+  private ClaimedObject<R> startObject(
+      StoredHead claimed, StateSnapshot state, @Nullable TrailingClaim claim) {
+    Position last = claimed.head().getLastPosition();
+    if (!state.getPosition().equals(last)) {
+      throw new InvariantViolationException(
+          "loaded state is not at the end of the history: id=%s, state=%s, head=%s"
+              .formatted(id, state.getPosition(), last));
+    }
+    var object = new ClaimedObject<>(ownership, id, key, claimed, new ObjectState(state), claim);
+    object.start(memory.getReservation());
+    return object;
   }
 
   private void reportFailure(Failure<?> failure) {

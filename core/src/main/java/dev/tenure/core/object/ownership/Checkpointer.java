@@ -352,6 +352,37 @@ final class Checkpointer {
     ownership.waitForCommit(lastOffset, () -> replaceHead(store, tombstone, callback));
   }
 
+  /**
+   * Writes the head and the witness of an inherited epoch (R22). The result is false if another
+   * writer has the head.
+   */
+  void writeClaim(TrailingClaim claim, Consumer<Boolean> callback) {
+    HostContext<?> host = ownership.getHost();
+    var writer = new OwnerHeadWriter(ownership, host.backgroundStore(), objectKey);
+    writer.writeHead(
+        claim.base(),
+        claim.createHead(),
+        written -> {
+          stored = written;
+          host.witnesses().recordHead(objectKey, written.head(), () -> callback.accept(true));
+        },
+        current -> {
+          TrailingClaim rebased = claim.rebase(current, config.maxEpochCount());
+          if (rebased != null) {
+            host.recordEvent("trailing_claim_rebased");
+            writeClaim(rebased, callback);
+            return;
+          }
+          writer.salvageMissingWrites(
+              getHistory(),
+              current.head(),
+              false,
+              lastOffset,
+              ownership.holdFloor(getFirstRequiredOffset()));
+          callback.accept(false);
+        });
+  }
+
   private Head changeOwner(Request request, Head head) {
     Head changed = request.changeOwner().apply(head);
     return Objects.equals(changed.owner(), head.owner())
@@ -417,7 +448,7 @@ final class Checkpointer {
           headWrite = null;
           writer.salvageMissingWrites(
               getHistory(),
-              current,
+              current.head(),
               !ownership.getLog().getIncarnation().equals(head.owner()),
               lastOffset,
               ownership.holdFloor(getFirstRequiredOffset()));

@@ -95,8 +95,14 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
   private boolean hasEnded;
   private boolean hasBackgroundTask;
 
+  /** {@code claim} is null unless the bucket has yet to get {@code stored} (R22). */
   ClaimedObject(
-      Ownership<R> ownership, ObjectId id, ObjectKey key, StoredHead stored, ObjectState state) {
+      Ownership<R> ownership,
+      ObjectId id,
+      ObjectKey key,
+      StoredHead stored,
+      ObjectState state,
+      @Nullable TrailingClaim claim) {
     this.ownership = ownership;
     this.host = ownership.getHost();
     this.id = id;
@@ -109,8 +115,8 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
       // The head of an earlier format lacks the limit of its finished purges.
       checkpointer.raisePurgeLimit(PurgeMarks.getLimit(state));
     }
-    this.updates = new HeadUpdates(this, checkpointer, host);
-    this.reader = new OwnerHistoryReader(ownership, checkpointer, retention);
+    this.updates = new HeadUpdates(this, checkpointer, ownership, claim);
+    this.reader = new OwnerHistoryReader(ownership, checkpointer, updates, retention);
     this.loadMeter = new LoadMeter(host.scheduler().getMonotonicNanos());
     this.memory = new ObjectMemory(host.node().memory(), ownership.getMemoryTotals());
     this.state = state;
@@ -478,6 +484,11 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
     updates.forceCheckpoint(onPrepared);
   }
 
+  /** See {@link HeadUpdates#completeClaim}. */
+  void completeClaim(Runnable onResolved) {
+    updates.completeClaim(onResolved);
+  }
+
   /** Writes the head even if nothing is new, because a peer has found none (R18). */
   void rewriteHead() {
     updates.forceCheckpoint(() -> {});
@@ -729,6 +740,8 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
   private void stop(ResidentObject.StopReason reason, Runnable onStopped) {
     if (isRunning) {
       isRunning = false;
+      // Beside the commits of the last writes, for which the stop waits anyway.
+      updates.commitStopRecord();
       getResident()
           .stop(
               reason,

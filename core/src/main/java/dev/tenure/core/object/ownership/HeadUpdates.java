@@ -3,6 +3,7 @@ package dev.tenure.core.object.ownership;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.Pending;
 import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.object.model.PurgeMarks;
 import dev.tenure.core.object.model.PurgeRequest;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * Decides what each of an object's head writes holds, and runs them one at a time.
  *
  * <p>Invariant: no checkpoint starts once the object has stopped, and nothing follows the release
- * or the tombstone.
+ * or the tombstone. The claim of an inherited object precedes all other writes (R22).
  *
  * <p>Thread: the event loop.
  */
@@ -43,6 +44,7 @@ final class HeadUpdates {
 
   private final ClaimedObject<?> object;
   private final Checkpointer checkpointer;
+  private final Ownership<?> ownership;
   private final HostContext<?> host;
   private final TaskLimiter queue = new TaskLimiter(1);
   private long requestedWakeUpMillis = ResidentObject.NO_WAKE_UP;
@@ -50,10 +52,64 @@ final class HeadUpdates {
   /** Whether the entry that the head names has fired without a checkpoint. */
   private boolean hasIndexedEntryFired;
 
-  HeadUpdates(ClaimedObject<?> object, Checkpointer checkpointer, HostContext<?> host) {
+  /** Null unless the object is inherited, and its claim has not started. */
+  private @Nullable TrailingClaim claim;
+
+  private final Pending<Boolean> isClaimed = new Pending<>();
+  private @Nullable Pending<Boolean> isStopCommitted;
+
+  HeadUpdates(
+      ClaimedObject<?> object,
+      Checkpointer checkpointer,
+      Ownership<?> ownership,
+      @Nullable TrailingClaim claim) {
+    this.ownership = ownership;
+    this.claim = claim;
+    if (claim == null) {
+      isClaimed.complete(true);
+    }
     this.object = object;
     this.checkpointer = checkpointer;
-    this.host = host;
+    this.host = ownership.getHost();
+  }
+
+  /**
+   * Runs {@code onResolved} once the claim has a known outcome, and starts that of an inherited
+   * object. It never runs if the incarnation ends first.
+   */
+  void completeClaim(Runnable onResolved) {
+    TrailingClaim started = claim;
+    claim = null;
+    if (started != null) {
+      queue.submit(onEnded -> writeClaim(started, onEnded));
+    }
+    isClaimed.await(_ -> onResolved.run());
+  }
+
+  private void writeClaim(TrailingClaim started, Runnable onEnded) {
+    Runnable write =
+        () ->
+            checkpointer.writeClaim(
+                started,
+                isWritten -> {
+                  if (isWritten) {
+                    host.recordEvent("trailing_claim");
+                  } else {
+                    handleFenced();
+                  }
+                  isClaimed.complete(isWritten);
+                  onEnded.run();
+                });
+    if (started.needsWakeUp()) {
+      host.factory().writeWakeUp(object.getId(), started.timeMillis(), write);
+    } else {
+      write.run();
+    }
+  }
+
+  private void submitTask(Consumer<Runnable> task) {
+    completeClaim(() -> {});
+    queue.submit(task);
   }
 
   /**
@@ -76,7 +132,7 @@ final class HeadUpdates {
       callback.accept(false);
       return;
     }
-    queue.submit(
+    submitTask(
         onEnded -> {
           Consumer<Boolean> finish =
               isWritten -> {
@@ -177,7 +233,7 @@ final class HeadUpdates {
   /** Queues a checkpoint and a purge. It reports nothing if the object stops first. */
   void runPurge(PurgeRequest request, Consumer<HistoryResult<Head>> callback) {
     runCheckpoint(ResidentObject.NO_WAKE_UP, _ -> {});
-    queue.submit(
+    submitTask(
         onEnded -> {
           if (!object.isRunning()) {
             onEnded.run();
@@ -214,7 +270,7 @@ final class HeadUpdates {
                       List.of(batch).iterator())
                   : null);
         };
-    queue.submit(
+    submitTask(
         onEnded -> {
           if (!object.hasEnded()) {
             preserveForHolds(onEnded, () -> writePurge(request, onEnded, release));
@@ -282,12 +338,28 @@ final class HeadUpdates {
   }
 
   private void submitLastWrite(Runnable write) {
-    queue.submit(
+    submitTask(
         _ -> {
           if (!object.hasEnded()) {
-            write.run();
+            commitStopRecord().await(_ -> write.run());
           }
         });
+  }
+
+  /** Commits the stop record that the last write needs (R23), unless that has started. */
+  Pending<Boolean> commitStopRecord() {
+    if (isStopCommitted == null) {
+      var isCommitted = new Pending<Boolean>();
+      isStopCommitted = isCommitted;
+      ownership.commitStopRecord(
+          object.getKey(),
+          object.getEpoch(),
+          releaseFloor -> {
+            object.awaitEnding(_ -> host.witnesses().waitForWitness(object.getKey(), releaseFloor));
+            isCommitted.complete(true);
+          });
+    }
+    return isStopCommitted;
   }
 
   private void handleDeleted(boolean isWritten) {

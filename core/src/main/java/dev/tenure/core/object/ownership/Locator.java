@@ -156,6 +156,17 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
     return isClaiming(objectId) || ownership.expectsTransfer(objectId);
   }
 
+  /**
+   * Another node or a command may act on this node's denial of the object, so no earlier read of
+   * its head is inherited (R22).
+   */
+  public void reportLostHead(ObjectId objectId) {
+    Lookup lookup = lookups.get(objectId);
+    if (lookup != null && lookup.activation != null) {
+      lookup.activation.forbidInheritance();
+    }
+  }
+
   public int getLookupCount() {
     return lookups.size();
   }
@@ -352,6 +363,12 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
       return selectPlacement(0, 0, false)
           .filter(location -> location instanceof Remote<R>)
           .orElse(null);
+    }
+
+    @Override
+    public void preferLocalNode() {
+      hints =
+          new Hints(Math.max(hints.hopCount(), FINAL_HOP), hints.unreachable(), hints.mayCreate());
     }
 
     @Override

@@ -7,6 +7,7 @@ import dev.tenure.core.model.Pending;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadStatus;
 import dev.tenure.core.storage.history.LossReport;
+import dev.tenure.core.storage.state.WriteRecord;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,8 @@ import org.slf4j.LoggerFactory;
 public final class LossReporter {
   private static final Logger LOGGER = LoggerFactory.getLogger(LossReporter.class);
   private static final long STORE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final int SALVAGE_PAGE_BYTES = 256 << 10;
 
   private final HostContext<?> host;
   private final ObjectKey objectKey;
@@ -83,6 +86,39 @@ public final class LossReporter {
         .enabledFormat()
         .requireLatest(
             host.scheduler(), () -> host.salvageStore().storeRecords(objectKey, records, onStored));
+  }
+
+  /** Salvages the records of the closed {@code log} that follow {@code after} in its epoch. */
+  public void salvageTail(IncarnationId log, Position after, Runnable onStored) {
+    salvagePage(log, after, SALVAGE_PAGE_BYTES, onStored);
+  }
+
+  private void salvagePage(IncarnationId log, Position after, long maxBytes, Runnable onStored) {
+    host.cluster()
+        .fetchTail(
+            log,
+            objectKey,
+            after,
+            maxBytes,
+            page -> {
+              List<byte[]> records = page.records();
+              Position end =
+                  records.isEmpty() ? after : WriteRecord.peekPosition(records.getLast());
+              Runnable next =
+                  page.isLast()
+                      ? onStored
+                      : () ->
+                          salvagePage(
+                              log,
+                              end,
+                              Math.max(SALVAGE_PAGE_BYTES, page.nextRecordBytes()),
+                              onStored);
+              if (records.isEmpty()) {
+                next.run();
+              } else {
+                salvageRecords(records, next);
+              }
+            });
   }
 
   void reportLostWrites(

@@ -41,7 +41,10 @@ record OwnerHeadWriter(Ownership<?> ownership, HistoryStore store, ObjectKey obj
    * for a successor's damaged head, the last one that is known.
    */
   void writeHead(
-      StoredHead expected, Head head, Consumer<StoredHead> onWritten, Consumer<Head> onReplaced) {
+      StoredHead expected,
+      Head head,
+      Consumer<StoredHead> onWritten,
+      Consumer<StoredHead> onReplaced) {
     if (ownership.isEnded()) {
       return;
     }
@@ -52,7 +55,9 @@ record OwnerHeadWriter(Ownership<?> ownership, HistoryStore store, ObjectKey obj
         () ->
             checkSuccessor(
                 head,
-                () -> onReplaced.accept(head.isTombstone() ? head : expected.head()),
+                () ->
+                    onReplaced.accept(
+                        new StoredHead(head.isTombstone() ? head : expected.head(), null)),
                 () -> findEtagToReplace(expected, repeat));
     store.writeHead(
         objectKey,
@@ -77,7 +82,7 @@ record OwnerHeadWriter(Ownership<?> ownership, HistoryStore store, ObjectKey obj
                     onWritten,
                     onReplaced);
             case HistoryStore.Replaced(Success<StoredHead>(StoredHead current)) ->
-                onReplaced.accept(current.head());
+                onReplaced.accept(current);
             case HistoryStore.Replaced _ ->
                 ownership.getHost().scheduler().schedule(REREAD_DELAY_NANOS, onDamaged);
           }
@@ -139,7 +144,7 @@ record OwnerHeadWriter(Ownership<?> ownership, HistoryStore store, ObjectKey obj
       StoredHead expected,
       Head head,
       Consumer<StoredHead> onWritten,
-      Consumer<Head> onReplaced) {
+      Consumer<StoredHead> onReplaced) {
     if (!Objects.equals(etag, expected.etag())) {
       LOGGER.error(
           "the bucket has a damaged or earlier head, which is written again: objectKey={}",

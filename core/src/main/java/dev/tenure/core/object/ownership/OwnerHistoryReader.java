@@ -31,7 +31,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Thread: the event loop.
  */
-record OwnerHistoryReader(Ownership<?> ownership, Checkpointer checkpointer, Retention retention) {
+record OwnerHistoryReader(
+    Ownership<?> ownership, Checkpointer checkpointer, HeadUpdates updates, Retention retention) {
   private static final Logger LOGGER = LoggerFactory.getLogger(OwnerHistoryReader.class);
 
   void findSurvivingPosition(Position position, Consumer<HistoryResult<Position>> callback) {
@@ -195,7 +196,7 @@ record OwnerHistoryReader(Ownership<?> ownership, Checkpointer checkpointer, Ret
                 }
               };
           if (isDamage(result)) {
-            checkpointer.awaitHeadWrite(finish);
+            updates.completeClaim(() -> checkpointer.awaitHeadWrite(finish));
           } else {
             finish.run();
           }

@@ -76,6 +76,7 @@ public final class OwnerSearch {
   public static void registerHandler(
       HostContext<?> host,
       Function<ObjectId, @Nullable ClaimedObject<?>> findObject,
+      Consumer<ObjectId> onLostHead,
       Predicate<ObjectId> isAcquiring) {
     host.node()
         .messenger()
@@ -87,6 +88,8 @@ public final class OwnerSearch {
               boolean isHeadAbsent = request.readBoolean();
               if (object != null && isHeadAbsent) {
                 object.rewriteHead();
+              } else if (isHeadAbsent) {
+                onLostHead.accept(objectId);
               }
               boolean isOwner =
                   isHeadAbsent

@@ -1,18 +1,22 @@
 package dev.tenure.core.object.ownership;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
 import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.port.ExpiringMap;
 import dev.tenure.core.port.SlicedVisit;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.ByteWriter;
+import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.Limits;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +51,7 @@ public final class Ownership<R extends ResidentObject> {
   private final ExpiringMap<ObjectId, Boolean> refusedObjects;
 
   private final OwnerSearch ownerSearch;
+  private final Inheritances inheritances;
   private final ObjectTable<ClaimedObject<R>> objects = new ObjectTable<>();
   private final ObjectMemory.Totals memoryTotals = new ObjectMemory.Totals();
   private final TaskLimiter checkpointLimiter;
@@ -65,6 +70,7 @@ public final class Ownership<R extends ResidentObject> {
     this.log = log;
     this.failedPurges = new ExpiringMap<>(host.scheduler(), Duration.ofMinutes(1));
     this.ownerSearch = new OwnerSearch(host);
+    this.inheritances = new Inheritances(host, this::isAccepting);
     this.refusedObjects = new ExpiringMap<>(host.scheduler(), Duration.ofSeconds(1));
     this.spill = new RecordSpill(host.node(), log);
     this.loader = new StateLoader(host.node(), host.images());
@@ -117,6 +123,10 @@ public final class Ownership<R extends ResidentObject> {
   /** Returns the damaged objects that all peers have just denied. */
   ExpiringMap<ObjectId, Boolean> getRefusedObjects() {
     return refusedObjects;
+  }
+
+  public Inheritances getInheritances() {
+    return inheritances;
   }
 
   OwnerSearch getOwnerSearch() {
@@ -270,6 +280,24 @@ public final class Ownership<R extends ResidentObject> {
     if (!isEnded) {
       barrierWaiters.add(new BarrierWaiter(log.startBarrier(), onPassed));
     }
+  }
+
+  /**
+   * Commits a stop record, which precedes each CAS that ends an epoch of this incarnation (R23).
+   *
+   * @param onCommitted runs its argument once that CAS is resolved and its witness is stored. It
+   *     never runs if the log ends first.
+   */
+  void commitStopRecord(ObjectKey objectKey, long epoch, Consumer<Runnable> onCommitted) {
+    if (host.node().enabledFormat().getVersion() < FormatVersion.SUCCESSION) {
+      onCommitted.accept(() -> {});
+      return;
+    }
+    var record =
+        new WriteRecord(new Position(epoch, 1), host.scheduler().getWallMillis(), "", 0, List.of());
+    long offset = log.append(objectKey.getStopKey(), ByteWriter.wrap(record.encode()));
+    Runnable releaseFloor = holdFloor(offset);
+    waitForCommit(offset, () -> onCommitted.accept(releaseFloor));
   }
 
   /** Keeps the floor at or below {@code offset} until the result runs. */

@@ -10,6 +10,7 @@ import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
+import dev.tenure.core.model.Succession.HeirLog;
 import dev.tenure.core.model.Verdict;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.History;
@@ -18,16 +19,21 @@ import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.Manifest;
 import dev.tenure.core.storage.history.ManifestWriter;
 import dev.tenure.core.storage.history.RecordRun;
+import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.history.Tail;
+import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The steps that a claim and a drain share when a head names a closed incarnation (R12). The tail
  * may be larger than this node's memory, so it is fetched in pages, and what exceeds a window is
- * uploaded as chunks. They become part of the history with the one CAS that follows.
+ * uploaded as chunks. They become part of the history with the one CAS that follows. If the log's
+ * heir has closed too, its tail follows (R22).
  *
  * <p>Invariant: a page is reserved before it is requested, unless it is the first, which is small.
  * A takeover waits for memory only while it holds none. Thread: the event loop.
@@ -41,10 +47,24 @@ public final class Takeover {
   private final HostContext<?> host;
   private final HistoryStore store;
   private final ObjectKey objectKey;
-  private final Head storedHead;
+
   private final MemoryAccount memory;
   private final long windowBytes;
   private Reservation reservation;
+
+  /**
+   * The stored head, until the tail of the heir is fetched: then that revision as the heir
+   * continues it.
+   */
+  private Head baseHead;
+
+  /** The log that follows the one which is being fetched. */
+  private @Nullable HeirLog nextLog;
+
+  /** Whether a repair may have removed records that those of the heir continue (R10). */
+  private boolean mayHaveGap;
+
+  private boolean hasSalvagedTail;
 
   /** The stored manifest with the part of the tail that is uploaded. */
   private Manifest manifest;
@@ -59,11 +79,17 @@ public final class Takeover {
 
   private boolean isClosed;
 
-  public Takeover(HostContext<?> host, HistoryStore store, ObjectKey objectKey, Head head) {
+  public Takeover(
+      HostContext<?> host,
+      HistoryStore store,
+      ObjectKey objectKey,
+      Head head,
+      @Nullable HeirLog heirLog) {
     this.host = host;
     this.store = store;
     this.objectKey = objectKey;
-    storedHead = head;
+    baseHead = head;
+    nextLog = heirLog;
     memory = host.node().memory();
     windowBytes = Math.min(MAX_WINDOW_BYTES, memory.getBudget().getLimitBytes() / 64);
     reservation = new Reservation(memory.getBudget(), MemoryPurpose.TAIL);
@@ -86,6 +112,13 @@ public final class Takeover {
     return schemaVersion;
   }
 
+  /**
+   * Whether the heir's records do not continue the history, so that the next head declares a loss.
+   */
+  public boolean hasSalvagedTail() {
+    return hasSalvagedTail;
+  }
+
   /** Releases the memory. A fetch in progress ends without a result. */
   public void close() {
     isClosed = true;
@@ -95,7 +128,7 @@ public final class Takeover {
   private void requestPage(long maxBytes, Consumer<HistoryResult<History>> callback) {
     host.cluster()
         .fetchTail(
-            requireNonNull(storedHead.owner()),
+            requireNonNull(baseHead.owner()),
             objectKey,
             lastPosition,
             maxBytes,
@@ -106,14 +139,24 @@ public final class Takeover {
     if (isClosed) {
       return;
     }
+    if (mayHaveGap && !page.records().isEmpty()) {
+      mayHaveGap = false;
+      if (WriteRecord.peekPosition(page.records().getFirst()).sequence()
+          > lastPosition.sequence() + 1) {
+        hasSalvagedTail = true;
+        new LossReporter(host, objectKey)
+            .salvageTail(
+                requireNonNull(baseHead.owner()),
+                lastPosition,
+                () -> addPage(TailPage.END, callback));
+        return;
+      }
+    }
     encodedRecords.addAll(page.records());
     long heldBytes = TailPage.sumLengths(encodedRecords);
     if (page.isLast()) {
       reservation.resizeTo(Math.min(reservation.getByteCount(), COPY_COUNT * heldBytes));
-      decodeRecords(
-          callback,
-          () ->
-              callback.accept(new HistoryResult.Success<>(new History(objectKey, manifest, runs))));
+      decodeRecords(callback, () -> finishLog(callback));
       return;
     }
     if (!page.records().isEmpty()) {
@@ -127,6 +170,36 @@ public final class Takeover {
       decodeRecords(
           callback, () -> uploadRuns(() -> reserveWindow(page.nextRecordBytes(), callback)));
     }
+  }
+
+  private void finishLog(Consumer<HistoryResult<History>> callback) {
+    HeirLog heirLog = nextLog;
+    if (heirLog == null) {
+      callback.accept(new HistoryResult.Success<>(new History(objectKey, manifest, runs)));
+      return;
+    }
+    nextLog = null;
+    readVerdict(
+        verdict ->
+            appendRuns(
+                host.config().history().inlineBytes(),
+                extended -> {
+                  host.recordEvent("heir_tail_fetched");
+                  mayHaveGap = verdict == Verdict.POSSIBLE_LOSS;
+                  needsWakeUp = needsWakeUp(verdict);
+                  baseHead =
+                      baseHead.passToHeir(
+                          extended,
+                          schemaVersion,
+                          verdict,
+                          host.scheduler().getWallMillis(),
+                          heirLog);
+                  manifest = extended;
+                  runs = List.of();
+                  lastPosition = baseHead.getTailStart();
+                  reservation.release();
+                  fetchTail(callback);
+                }));
   }
 
   private void reserveWindow(int nextRecordBytes, Consumer<HistoryResult<History>> callback) {
@@ -146,7 +219,7 @@ public final class Takeover {
   }
 
   private void decodeRecords(Consumer<HistoryResult<History>> onFailure, Runnable onDecoded) {
-    Head head = storedHead.advance(manifest, 0);
+    Head head = baseHead.advance(manifest, 0);
     List<byte[]> records = encodedRecords;
     encodedRecords = new ArrayList<>();
     int chunkBytes = host.config().history().chunkBytes();
@@ -174,36 +247,74 @@ public final class Takeover {
   }
 
   private void appendRuns(int inlineBytes, Consumer<Manifest> callback) {
-    new ManifestWriter(store, host.config().history(), objectKey, storedHead.revision(), manifest)
+    new ManifestWriter(store, host.config().history(), objectKey, baseHead.revision(), manifest)
         .append(runs, null, inlineBytes, callback);
   }
 
   /** Uploads what the next head needs, and returns that head: with the tail and with no owner. */
-  public void prepareHead(Verdict knownVerdict, int inlineBytes, Consumer<Head> callback) {
-    // An operator may have ended the log at a damaged segment while the fetch waited for it.
+  public void prepareHead(int inlineBytes, Consumer<Head> callback) {
+    readVerdict(
+        verdict ->
+            uploadTail(hasSalvagedTail ? Verdict.POSSIBLE_LOSS : verdict, inlineBytes, callback));
+  }
+
+  /**
+   * Prepares the claim that follows the start of an inherited object, and writes nothing. The
+   * result is empty if the tail needs an upload or may be incomplete.
+   */
+  void prepareInheritance(
+      StoredHead stored, HeirLog heirLog, Consumer<Optional<TrailingClaim>> callback) {
+    readVerdict(
+        verdict ->
+            callback.accept(
+                verdict == Verdict.COMPLETE
+                        && manifest.getLast().equals(stored.head().manifest().getLast())
+                        && manifest.inline().length() + RecordRun.sumLengths(runs)
+                            <= host.config().history().claimInlineBytes()
+                    ? Optional.of(
+                        new TrailingClaim(
+                            stored,
+                            manifest.appendInline(runs, host.config().history().maxEpochCount()),
+                            schemaVersion,
+                            heirLog,
+                            host.scheduler().getWallMillis(),
+                            needsWakeUp))
+                    : Optional.empty()));
+  }
+
+  /** An operator may have ended the log at a damaged segment while the fetch waited for it. */
+  private void readVerdict(Consumer<Verdict> callback) {
     host.cluster()
         .resolveIncarnation(
-            requireNonNull(storedHead.owner()),
-            resolution ->
-                uploadTail(
-                    resolution instanceof Cluster.Closed(Verdict verdict) ? verdict : knownVerdict,
-                    inlineBytes,
-                    callback));
+            requireNonNull(baseHead.owner()),
+            resolution -> {
+              if (resolution instanceof Cluster.Closed closed) {
+                callback.accept(closed.verdict());
+              } else {
+                readVerdict(callback);
+              }
+            });
+  }
+
+  /**
+   * The owner may have let the head's entry fire without a checkpoint, for a record of the tail.
+   */
+  private boolean needsWakeUp(Verdict verdict) {
+    return needsWakeUp
+        || (verdict == Verdict.POSSIBLE_LOSS
+            && baseHead.claim().indexedWakeUpMillis() != ResidentObject.NO_WAKE_UP);
   }
 
   private void uploadTail(Verdict verdict, int inlineBytes, Consumer<Head> callback) {
     long nowMillis = host.scheduler().getWallMillis();
-    // The owner may have let the head's entry fire without a checkpoint, for a record of the tail.
-    long indexedMillis = storedHead.claim().indexedWakeUpMillis();
-    boolean writesWakeUp =
-        needsWakeUp
-            || (verdict == Verdict.POSSIBLE_LOSS && indexedMillis != ResidentObject.NO_WAKE_UP);
+    long indexedMillis = baseHead.claim().indexedWakeUpMillis();
+    boolean writesWakeUp = needsWakeUp(verdict);
     var nextHead = new Pending<Head>();
     appendRuns(
         inlineBytes,
         extended ->
             nextHead.complete(
-                storedHead
+                baseHead
                     .advance(extended, schemaVersion)
                     .withoutClosedOwner(verdict, nowMillis)
                     .withIndexedWakeUp(writesWakeUp ? nowMillis : indexedMillis)));
@@ -212,7 +323,7 @@ public final class Takeover {
     }
     if (writesWakeUp) {
       host.factory()
-          .writeWakeUp(requireNonNull(storedHead.id()), nowMillis, () -> nextHead.await(callback));
+          .writeWakeUp(requireNonNull(baseHead.id()), nowMillis, () -> nextHead.await(callback));
     } else {
       nextHead.await(callback);
     }

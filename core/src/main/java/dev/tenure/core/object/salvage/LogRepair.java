@@ -222,7 +222,7 @@ public final class LogRepair {
   private void addSegment(Segment segment, Runnable onDone) {
     scanned = segment.getEndPoint();
     var index = new RecordIndex(segment.run().entries());
-    for (ObjectKey key : index.getObjectKeys()) {
+    for (ObjectKey key : index.getWrittenKeys()) {
       batch.computeIfAbsent(key, _ -> new ArrayList<>()).addAll(index.getRecords(key));
     }
     if (!segment.run().entries().isEmpty()) {

@@ -7,9 +7,12 @@ import dev.tenure.core.log.segment.SegmentReader;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
+import dev.tenure.core.model.Succession.HeirLog;
+import dev.tenure.core.model.Verdict;
 import dev.tenure.core.storage.history.HistoryResult.Cause;
 import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.core.storage.state.WriteRecord;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Reads objects from the bucket alone, including the writes that are still only in segments. Each
  * log is read once, so a result holds at least what the bucket held when this instance was created.
  *
- * <p>Invariant: a head is read after its owner's log, so no record is missed between a floor that
- * rose and a head that is older than that floor.
+ * <p>Invariant: a head is read after its owner's log and that of its heir (R22), so no record is
+ * missed between a floor that rose and a head that is older than that floor.
  *
  * <p>Thread: the event loop.
  */
@@ -144,12 +147,72 @@ public final class BucketHistories {
               if (owner == null) {
                 callback.accept(
                     new Success<>(createObject(objectKey, stored, Tail.EMPTY, Extent.CLOSED)));
-              } else if (completionOrder.getOrDefault(owner, Long.MAX_VALUE) < completedLogCount) {
-                readLog(owner).await(log -> addTail(objectKey, stored, log, callback));
-              } else {
-                readLog(owner).await(_ -> readCurrent(objectKey, callback));
+                return;
               }
+              Runnable readAgain = () -> readCurrent(objectKey, callback);
+              Consumer<SegmentReader.Records> onOwnerLog =
+                  records -> {
+                    HeirLog heirLog =
+                        records
+                            .lease()
+                            .getSuccession()
+                            .findHeirLog(objectKey, stored.head().epoch());
+                    if (heirLog == null) {
+                      store.compute(
+                          () ->
+                              createObject(
+                                  objectKey,
+                                  stored,
+                                  decodeTail(objectKey, stored.head(), records),
+                                  findExtent(records)),
+                          callback);
+                    } else {
+                      useLog(
+                          heirLog.incarnation(),
+                          completedLogCount,
+                          readAgain,
+                          callback,
+                          heirRecords ->
+                              store.compute(
+                                  () ->
+                                      createInheritedObject(
+                                          objectKey, stored, records, heirLog, heirRecords),
+                                  callback));
+                    }
+                  };
+              useLog(owner, completedLogCount, readAgain, callback, onOwnerLog);
             }));
+  }
+
+  /**
+   * Passes on a log that is among the first {@code completedLogCount}. For any other it runs {@code
+   * onLate} after reading it.
+   */
+  private void useLog(
+      IncarnationId incarnation,
+      long completedLogCount,
+      Runnable onLate,
+      Consumer<HistoryResult<StoredObject>> onFailure,
+      Consumer<SegmentReader.Records> onRecords) {
+    boolean isLate = completionOrder.getOrDefault(incarnation, Long.MAX_VALUE) >= completedLogCount;
+    readLog(incarnation)
+        .await(
+            log -> {
+              if (isLate) {
+                onLate.run();
+                return;
+              }
+              switch (log) {
+                case SegmentReader.Damaged(String reason) ->
+                    onFailure.accept(new Failure<>(Cause.DAMAGED, reason));
+                case SegmentReader.Records records -> {
+                  if (!records.isComplete()) {
+                    incompleteLogs.add(incarnation);
+                  }
+                  onRecords.accept(records);
+                }
+              }
+            });
   }
 
   private void readHead(ObjectKey objectKey, Consumer<HistoryResult<StoredHead>> callback) {
@@ -180,29 +243,39 @@ public final class BucketHistories {
         });
   }
 
-  private void addTail(
+  /** If the heir has continued the history, the result has the head that its claim stores. */
+  private static StoredObject createInheritedObject(
       ObjectKey objectKey,
       StoredHead stored,
-      SegmentReader.Result log,
-      Consumer<HistoryResult<StoredObject>> callback) {
+      SegmentReader.Records ownerRecords,
+      HeirLog heirLog,
+      SegmentReader.Records heirRecords) {
     Head head = stored.head();
-    int chunkBytes = HistoryConfig.createDefault().chunkBytes();
-    if (log instanceof SegmentReader.Records records && !records.isComplete()) {
-      incompleteLogs.add(records.lease().incarnation());
+    Tail tail = decodeTail(objectKey, head, ownerRecords);
+    Verdict verdict = ownerRecords.lease().getClosure().verdict();
+    Manifest withTail =
+        head.manifest().appendInline(tail.runs(), HistoryConfig.createDefault().maxEpochCount());
+    List<byte[]> firstRecords =
+        heirRecords.index().getTail(objectKey, new Position(heirLog.epoch(), 0), 1);
+    // After a repair of the owner's log, the heir's records beyond a gap become salvage (R10).
+    if (firstRecords.isEmpty()
+        || (verdict == Verdict.POSSIBLE_LOSS
+            && WriteRecord.peekPosition(firstRecords.getFirst()).sequence()
+                > withTail.getLast().sequence() + 1)) {
+      return createObject(objectKey, stored, tail, findExtent(heirRecords));
     }
-    switch (log) {
-      case SegmentReader.Damaged(String reason) ->
-          callback.accept(new Failure<>(Cause.DAMAGED, reason));
-      case SegmentReader.Records records ->
-          store.compute(
-              () -> {
-                List<byte[]> tail =
-                    records.index().getTail(objectKey, head.getTailStart(), Long.MAX_VALUE);
-                return createObject(
-                    objectKey, stored, Tail.decode(head, tail, chunkBytes), findExtent(records));
-              },
-              callback);
-    }
+    Head inherited =
+        head.passToHeir(withTail, tail.schemaVersion(), verdict, heirLog.epoch(), heirLog);
+    return createObject(
+        objectKey,
+        new StoredHead(inherited, stored.etag()),
+        decodeTail(objectKey, inherited, heirRecords),
+        findExtent(heirRecords));
+  }
+
+  private static Tail decodeTail(ObjectKey objectKey, Head head, SegmentReader.Records records) {
+    List<byte[]> tail = records.index().getTail(objectKey, head.getTailStart(), Long.MAX_VALUE);
+    return Tail.decode(head, tail, HistoryConfig.createDefault().chunkBytes());
   }
 
   private static Extent findExtent(SegmentReader.Records records) {

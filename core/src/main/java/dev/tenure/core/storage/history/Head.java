@@ -5,6 +5,7 @@ import dev.tenure.api.Position;
 import dev.tenure.core.bucket.Envelope;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.Succession;
 import dev.tenure.core.model.Verdict;
 import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.wire.ByteReader;
@@ -213,6 +214,30 @@ public record Head(
   public Head withoutClosedOwner(Verdict verdict, long nowMillis) {
     Claim ended = verdict == Verdict.POSSIBLE_LOSS ? claim.addLoss(getLastPosition()) : claim;
     return withClaim(ended.takeOver(nowMillis));
+  }
+
+  /**
+   * Returns this revision as the heir of its owner continues it (R22).
+   *
+   * @param withTail the manifest with the owner's tail
+   */
+  public Head passToHeir(
+      Manifest withTail,
+      int tailSchemaVersion,
+      Verdict verdict,
+      long nowMillis,
+      Succession.HeirLog heirLog) {
+    Head ended =
+        new Head(
+                revision,
+                id,
+                claim,
+                Math.max(schemaVersion, tailSchemaVersion),
+                withTail,
+                erasureLimit,
+                creation)
+            .withoutClosedOwner(verdict, nowMillis);
+    return ended.withClaim(ended.claim.raiseEpoch(heirLog.incarnation(), heirLog.epoch()));
   }
 
   /** Returns the head that a backup holds: this revision without an owner, and with its tail. */

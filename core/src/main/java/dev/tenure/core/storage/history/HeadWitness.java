@@ -192,6 +192,11 @@ public record HeadWitness(
     return isFromHead() && epoch < head.epoch();
   }
 
+  /** Whether it has the epoch and the owner of {@code head}. */
+  public boolean confirmsOwner(Head head) {
+    return isFromHead() && epoch == head.epoch() && owner != null && owner.equals(head.owner());
+  }
+
   /** Whether no node runs a later epoch, because it would have stored its witness first. */
   public boolean excludesOwner() {
     long deletedEpoch = erasureLimit.deletedEpoch();

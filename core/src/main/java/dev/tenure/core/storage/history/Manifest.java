@@ -1,8 +1,10 @@
 package dev.tenure.core.storage.history;
 
+import dev.tenure.api.Position;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.MalformedDataException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +86,29 @@ public record Manifest(
     return recordBytes >= Math.max(config.minSnapshotIntervalBytes(), snapshotBytes)
         || selectAfter(index, sequence).size()
             >= config.maxChunkCount() + snapshotBytes / config.chunkBytes();
+  }
+
+  /** Adds {@code runs}, which are of one epoch and continue the history, to the inline records. */
+  public Manifest appendInline(List<RecordRun> runs, int maxEpochCount) {
+    if (RecordRun.sumLengths(runs) == 0) {
+      return this;
+    }
+    var allRuns = new ArrayList<>(List.of(inline));
+    allRuns.addAll(runs);
+    var first = new Position(runs.getLast().last().position().epoch(), getLast().sequence() + 1);
+    return new Manifest(
+        cut,
+        index,
+        snapshot,
+        permanentSnapshot,
+        RecordRun.concatenate(allRuns),
+        epochs.add(first, maxEpochCount),
+        pinned);
+  }
+
+  /** Returns the inline records after {@code sequence}, which does not precede them. */
+  public RecordRun getInlineAfter(long sequence) {
+    return inline.splitAfter(sequence).getLast();
   }
 
   /** Returns the manifest without the records up to {@code newCut}, a permanent snapshot. */

@@ -11,17 +11,17 @@ import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
+import dev.tenure.core.model.Succession;
+import dev.tenure.core.model.Succession.HeirLog;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.state.WriteRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides from the bucket alone whether a node owns an object, or a log holds a tail for it. That
  * is possible for each log that is not drained, if the head or the witness of a damaged head names
- * it, or if it has a record that the head lacks. A witness may lag a claim, so any log may own a
- * damaged object until the nodes have searched for its owner (R18).
+ * it or a log whose heir it is (R22), or if it has a record that the head lacks. A witness may lag
+ * a claim, so any log may own a damaged object until the nodes have searched for its owner (R18).
  *
  * <p>Invariant: a head is read after the logs, and after each lease that counts as drained. A
  * running cluster therefore causes no finding, and a result includes all that a drain has stored.
@@ -60,7 +60,7 @@ public final class OwnerResolver {
   /** The logs that were not drained at the first call, with the names of their nodes. */
   private final Map<IncarnationId, String> nodeNames = new LinkedHashMap<>();
 
-  private final Set<IncarnationId> drainedLogs = new HashSet<>();
+  private final Map<IncarnationId, Succession> drainedLogs = new HashMap<>();
   private @Nullable Pending<Boolean> logsRead;
 
   /**
@@ -88,7 +88,7 @@ public final class OwnerResolver {
     awaitLogs(
         () -> {
           if (isSearchPossible(status)
-              && !drainedLogs.containsAll(nodeNames.keySet())
+              && !drainedLogs.keySet().containsAll(nodeNames.keySet())
               && !searchDeadlinesNanos.containsKey(key)) {
             searchDeadlinesNanos.put(
                 key, store.getScheduler().getMonotonicNanos() + searchTimeoutNanos);
@@ -105,9 +105,31 @@ public final class OwnerResolver {
     awaitLogs(() -> callback.accept(List.copyOf(lastPositions.keySet())));
   }
 
-  /** Finds a log with a write that is neither in {@code head} nor in its owner's tail. */
+  /**
+   * Finds a log with a write that is neither in {@code head} nor in the tail of its owner or that
+   * one's heir.
+   */
   public void findLogAheadOf(ObjectKey key, Head head, Consumer<Optional<IncarnationId>> callback) {
-    awaitLogs(() -> callback.accept(streamLogsAheadOf(key, head).findFirst()));
+    awaitLogs(
+        () -> {
+          IncarnationId owner = head.owner();
+          if (owner == null || streamLogsAheadOf(key, head).findAny().isEmpty()) {
+            callback.accept(streamLogsAheadOf(key, head).findFirst());
+            return;
+          }
+          readLease(
+              owner,
+              result -> {
+                HeirLog heirLog =
+                    result instanceof Success<Lease>(Lease lease)
+                        ? lease.getSuccession().findHeirLog(key, head.epoch())
+                        : null;
+                callback.accept(
+                    streamLogsAheadOf(key, head)
+                        .filter(log -> !new HeirLog(log, getLoggedEpoch(key, log)).equals(heirLog))
+                        .findFirst());
+              });
+        });
   }
 
   /**
@@ -142,7 +164,7 @@ public final class OwnerResolver {
         Stream.concat(
                 streamKnownOwners(key, status),
                 nodeNames.keySet().stream().filter(_ -> needsSearch(status)))
-            .filter(candidate -> !drainedLogs.contains(candidate))
+            .filter(candidate -> !drainedLogs.containsKey(candidate))
             .findFirst()
             .orElse(null);
     if (log == null) {
@@ -153,7 +175,7 @@ public final class OwnerResolver {
         result -> {
           if (result instanceof Success<Lease>(Lease lease)
               && lease.state() == Lease.State.DRAINED) {
-            drainedLogs.add(log);
+            drainedLogs.put(log, lease.getSuccession());
             resolveOwner(key, callback);
           } else if (isSearchPossible(status)
               && streamKnownOwners(key, status).noneMatch(log::equals)
@@ -165,9 +187,18 @@ public final class OwnerResolver {
             callback.accept(new Success<>(new Owned(status, describeOwner(key, status, log))));
           }
         };
+    readLease(log, onLease);
+  }
+
+  private void readLease(IncarnationId log, Consumer<HistoryResult<Lease>> callback) {
     store
         .getBucket()
-        .get(Lease.getKey(log), found -> store.compute(() -> Lease.decode(log, found), onLease));
+        .get(Lease.getKey(log), found -> store.compute(() -> Lease.decode(log, found), callback));
+  }
+
+  /** Returns the epoch of the last record of an object that {@code log} has. */
+  private long getLoggedEpoch(ObjectKey key, IncarnationId log) {
+    return Objects.requireNonNull(lastPositions.getOrDefault(key, Map.of()).get(log)).epoch();
   }
 
   /** An idle owner's log has no record, so only the nodes can tell whether one runs the object. */
@@ -194,12 +225,16 @@ public final class OwnerResolver {
     IncarnationId owner = head.owner();
     if (status instanceof HeadStatus.Damaged) {
       // The writer of an epoch that the witness has passed, or has ended, adds no record.
-      Map<IncarnationId, Position> positions = lastPositions.getOrDefault(key, Map.of());
-      candidates.removeIf(
-          log -> Objects.requireNonNull(positions.get(log)).epoch() <= witness.epoch());
+      candidates.removeIf(log -> getLoggedEpoch(key, log) <= witness.epoch());
       owner = witness.epoch() >= head.epoch() || witness.isOwnerless() ? witness.owner() : owner;
     }
-    return Stream.concat(candidates.stream(), Stream.ofNullable(owner));
+    if (owner != null) {
+      candidates.add(owner);
+      Optional.ofNullable(
+              drainedLogs.getOrDefault(owner, Succession.NONE).findHeirLog(key, head.epoch()))
+          .ifPresent(heirLog -> candidates.add(heirLog.incarnation()));
+    }
+    return candidates.stream();
   }
 
   private Stream<IncarnationId> streamLogsAheadOf(ObjectKey key, Head head) {
@@ -255,7 +290,7 @@ public final class OwnerResolver {
         log,
         result -> {
           if (result instanceof SegmentReader.Records records) {
-            for (ObjectKey key : records.index().getObjectKeys()) {
+            for (ObjectKey key : records.index().getWrittenKeys()) {
               lastPositions
                   .computeIfAbsent(key, _ -> new LinkedHashMap<>(2))
                   .put(log, records.index().getLastPosition(key));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.core.log.LogPoint;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Peer;
+import dev.tenure.core.model.Succession;
 import dev.tenure.core.model.Verdict;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
@@ -32,7 +33,14 @@ final class StoredLeaseTest {
             new LogPoint(17, 18),
             22,
             23,
-            state.hasClosure() ? new Lease.Closure(19, 20, 21, Verdict.POSSIBLE_LOSS) : null);
+            state.hasClosure() ? new Lease.Closure(19, 20, 21, Verdict.POSSIBLE_LOSS) : null,
+            state == Lease.State.REVOKED
+                ? null
+                : new Succession(
+                    22,
+                    List.of(
+                        new Succession.Heir(
+                            new IncarnationId(new UUID(23, 24)), new UUID(25, 26), true))));
     var stored = new StoredLease(lease, "etag");
 
     var reader = new ByteReader(stored.write(new ByteWriter()).toByteArray());

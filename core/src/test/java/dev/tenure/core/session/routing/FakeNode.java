@@ -17,6 +17,7 @@ import dev.tenure.core.model.Address;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.Peer;
+import dev.tenure.core.model.Succession;
 import dev.tenure.core.model.Verdict;
 import dev.tenure.core.object.ownership.ObjectDirectory;
 import dev.tenure.core.object.ownership.ResidentObject;
@@ -118,7 +119,7 @@ final class FakeNode implements ObjectDirectory<FakeNode.Resident> {
   public void resolveIncarnation(IncarnationId incarnation, Consumer<Cluster.Resolution> callback) {
     callback.accept(
         fleet.revoked.contains(incarnation)
-            ? new Cluster.Closed(Verdict.COMPLETE)
+            ? new Cluster.Closed(Verdict.COMPLETE, Succession.NONE, 0)
             : new Cluster.Active(fleet.owner.member));
   }
 

@@ -1,7 +1,5 @@
-package dev.tenure.core.cluster.placement;
+package dev.tenure.core.model;
 
-import dev.tenure.core.model.Member;
-import dev.tenure.core.model.ObjectKey;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -26,7 +24,7 @@ public final class Rendezvous {
     return best;
   }
 
-  static long computeScore(ObjectKey objectKey, UUID diskId) {
+  public static long computeScore(ObjectKey objectKey, UUID diskId) {
     long first = mixBits(objectKey.high() ^ diskId.getMostSignificantBits());
     return mixBits(first + (objectKey.low() ^ diskId.getLeastSignificantBits()));
   }

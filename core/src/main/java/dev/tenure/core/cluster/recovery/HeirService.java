@@ -1,0 +1,170 @@
+package dev.tenure.core.cluster.recovery;
+
+import dev.tenure.core.cluster.ClusterContext;
+import dev.tenure.core.cluster.LogConsumer;
+import dev.tenure.core.cluster.lease.Lease;
+import dev.tenure.core.cluster.lease.LeaseDirectory.Observation;
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.Peer;
+import dev.tenure.core.model.Succession;
+import dev.tenure.core.peer.Service;
+import dev.tenure.core.port.PeerNetwork.Lane;
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ByteWriter;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the heirs of the logs that this node closes, and finishes the successions in which it is
+ * an heir (R22).
+ *
+ * <p>Invariant: only an incarnation that serves, and has just accepted an offer, is named. So an
+ * heir's own recovery delays these objects only after a second failure.
+ *
+ * <p>Thread: the log's loop.
+ */
+public final class HeirService {
+  /** A process that has just started on the owner's disk answers once it has joined the cluster. */
+  private static final long RESTART_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final RecoveryContext context;
+  private final ClusterContext cluster;
+  private final LogConsumer consumer;
+  private final BooleanSupplier isAvailable;
+
+  /** The logs whose succession the current incarnation is finishing. */
+  private final Set<IncarnationId> inheritedLogs = new HashSet<>();
+
+  private @Nullable IncarnationId servingIncarnation;
+
+  HeirService(RecoveryContext context, LogConsumer consumer, BooleanSupplier isAvailable) {
+    this.context = context;
+    this.cluster = context.cluster();
+    this.consumer = consumer;
+    this.isAvailable = isAvailable;
+    cluster
+        .messenger()
+        .registerCall(
+            Service.HEIR_OFFER,
+            (_, _, reply) -> answerOffer(cluster.getNowNanos() + RESTART_TIMEOUT_NANOS, reply));
+  }
+
+  /** Runs after the shards have been told of {@code incarnation}. */
+  public void startIncarnation(IncarnationId incarnation) {
+    servingIncarnation = incarnation;
+  }
+
+  public void endIncarnation() {
+    servingIncarnation = null;
+    inheritedLogs.clear();
+  }
+
+  /** Reports the succession for the version that closes {@code revoked}. */
+  void selectHeirs(Lease revoked, Consumer<Succession> callback) {
+    Peer restarted = context.membership().findCurrentProcess(revoked.owner());
+    if (restarted.equals(revoked.owner())) {
+      callback.accept(Succession.NONE);
+      return;
+    }
+    cluster
+        .messenger()
+        .call(
+            restarted,
+            Lane.INTERACTIVE,
+            Service.HEIR_OFFER,
+            new ByteWriter(0),
+            RESTART_TIMEOUT_NANOS,
+            reply ->
+                callback.accept(
+                    reply
+                        .filter(ByteReader::hasRemaining)
+                        .map(
+                            accepted ->
+                                new Succession.Heir(
+                                    new IncarnationId(accepted.readUuid()),
+                                    restarted.diskId(),
+                                    false))
+                        .map(
+                            heir ->
+                                new Succession(cluster.scheduler().getWallMillis(), List.of(heir)))
+                        .orElse(Succession.NONE)));
+  }
+
+  private void answerOffer(long deadlineNanos, Consumer<ByteWriter> reply) {
+    if (!isAvailable.getAsBoolean() || cluster.getNowNanos() - deadlineNanos >= 0) {
+      reply.accept(new ByteWriter(0));
+    } else if (servingIncarnation != null) {
+      reply.accept(new ByteWriter().writeUuid(servingIncarnation.value()));
+    } else {
+      cluster
+          .scheduler()
+          .schedule(ClusterContext.TICK_NANOS / 10, () -> answerOffer(deadlineNanos, reply));
+    }
+  }
+
+  /**
+   * Does this node's part in the succession of {@code closed}.
+   *
+   * @return whether each heir has finished or has a closed log, so that the drain may start
+   */
+  boolean advanceSuccession(Lease closed) {
+    boolean isSettled = true;
+    for (IncarnationId heir : closed.getSuccession().listUnfinishedHeirs()) {
+      Observation known = context.leases().find(heir);
+      if (known != null && known.getLease().isClosed()) {
+        continue;
+      }
+      isSettled = false;
+      if (!heir.equals(servingIncarnation)) {
+        context.leases().readIfOlderThan(heir, cluster.config().getRenewalIntervalNanos());
+
+      } else if (inheritedLogs.add(closed.incarnation())) {
+        consumer.finishInheritance(
+            closed.incarnation(), heir, () -> recordFinish(closed.incarnation(), heir));
+      }
+    }
+    return isSettled;
+  }
+
+  private void recordFinish(IncarnationId log, IncarnationId heir) {
+    context
+        .leases()
+        .read(
+            log,
+            current -> {
+              Lease lease = current.lease();
+              if (!lease.getSuccession().listUnfinishedHeirs().contains(heir)) {
+                return;
+              }
+              // The writer id stays, because it selects the node that drains first.
+              Lease next =
+                  lease.transitionTo(
+                      lease.state(),
+                      lease.writerId(),
+                      lease.closure(),
+                      lease.getSuccession().finishHeir(heir));
+              context
+                  .leases()
+                  .write(
+                      current,
+                      next,
+                      written -> {
+                        if (written.lease().equals(next)) {
+                          cluster.events().recordEvent("heir_finished");
+                          context.announceLease(written);
+                        } else {
+                          cluster
+                              .scheduler()
+                              .schedule(
+                                  cluster.random().nextLong(ClusterContext.TICK_NANOS),
+                                  () -> recordFinish(log, heir));
+                        }
+                      });
+            });
+  }
+}

@@ -1,0 +1,297 @@
+package dev.tenure.simulation.actor;
+
+import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.api.Position;
+import dev.tenure.core.cluster.lease.Lease;
+import dev.tenure.core.log.segment.Segment;
+import dev.tenure.core.log.segment.SegmentReader;
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.object.lifecycle.ObjectCommand;
+import dev.tenure.core.object.salvage.LogRepair;
+import dev.tenure.core.storage.history.BucketHistories;
+import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.core.storage.history.OwnerResolver;
+import dev.tenure.simulation.fleet.DataDirectory;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.objects.BucketAccess;
+import dev.tenure.wire.FormatVersion;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The heir of a closed log runs its objects before it claims their heads (R22, R23). */
+public class InheritanceTest extends DamageFixture {
+  private IncarnationId firstLog;
+
+  InheritanceTest() {
+    objects = startFleet(1, Duration.ofSeconds(60));
+    objects.post(FIRST, "append a 1");
+    firstLog = objects.readHead(FIRST).owner();
+  }
+
+  @Test
+  void confirmsWritesWhileNoHeadCanBeWritten() {
+    Position position = writeAsHeir("append a 2");
+
+    assertThat(position.epoch()).isGreaterThan(objects.readHead(FIRST).epoch());
+    objects.runFor(Duration.ofMinutes(1));
+    assertThat(readLease(firstLog).state()).isEqualTo(Lease.State.CLOSED);
+
+    setHeadsWritable(true);
+    waitForDrain(firstLog);
+    assertThat(classifyHead().witness().epoch()).isEqualTo(position.epoch());
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=12");
+  }
+
+  @Test
+  void claimKeepsTheRunningEpoch() {
+    Position position = writeAsHeir("append a 2");
+    setHeadsWritable(true);
+    waitForDrain(firstLog);
+
+    assertThat(objects.readHead(FIRST).epoch()).isEqualTo(position.epoch());
+    assertThat(objects.post(FIRST, "append a 3").position().epoch()).isEqualTo(position.epoch());
+  }
+
+  @Test
+  void claimReadsBothLogsAfterTheHeirHasCrashed() {
+    Position position = writeAsHeir("append a 2");
+    restartAll();
+    setHeadsWritable(true);
+
+    assertThat(objects.post(FIRST, "append a 3;get").body()).isEqualTo("a=123");
+    assertThat(objects.readHead(FIRST).epoch()).isGreaterThan(position.epoch());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void drainStoresTheWritesOfACrashedHeir(boolean hasOwnerTail) {
+    if (!hasOwnerTail) {
+      waitForRelease();
+      objects.get(FIRST, "get");
+      firstLog = objects.readHead(FIRST).owner();
+    }
+    Position position = writeAsHeir("append a 2");
+    IncarnationId heirLog = findHeirLog();
+    restartAll();
+    setHeadsWritable(true);
+    waitForDrain(heirLog);
+
+    assertThat(objects.readHead(FIRST).getLastPosition()).isEqualTo(position);
+    assertThat(objects.readLossReports()).isEmpty();
+  }
+
+  @Test
+  void doesNotInheritBesideAReleaseThatLandsLate() {
+    Runnable landRelease = interceptHeadWrite(head -> head.owner() == null);
+    setHeadsWritable(false);
+    restartAll();
+    List<ObjectFleet.Answer> answers = objects.submit(FIRST, "POST", "append a 2", "key", null);
+    objects.runFor(Duration.ofSeconds(1));
+
+    assertThat(answers).isEmpty();
+    assertThat(objects.getEventCount("stop_record_found")).isPositive();
+    landRelease.run();
+    setHeadsWritable(true);
+    assertThat(objects.request(FIRST, "POST", "append a 2", "key", null).status()).isEqualTo(200);
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=12");
+  }
+
+  @Test
+  void claimFollowsACheckpointThatLandsLate() {
+    Runnable landCheckpoint = interceptHeadWrite(head -> head.getLastPosition().sequence() > 0);
+    Position position = writeAsHeir("append a 2");
+    landCheckpoint.run();
+    long lateRevision = objects.readHead(FIRST).revision();
+    setHeadsWritable(true);
+    waitForDrain(firstLog);
+
+    assertThat(objects.findResidentOwner(FIRST)).isPresent();
+    assertThat(objects.getEventCount("trailing_claim_rebased")).isOne();
+    assertThat(objects.readHead(FIRST).revision()).isEqualTo(lateRevision + 1);
+    assertThat(objects.readHead(FIRST).epoch()).isEqualTo(position.epoch());
+    assertThat(readStoredObject().history().getLast().position()).isEqualTo(position);
+  }
+
+  @Test
+  void heirWritesALostHeadAgain() {
+    Position position = writeAsHeir("append a 2");
+    deleteKeys(HEAD_KEY);
+    setHeadsWritable(true);
+    waitForDrain(firstLog);
+
+    assertThat(objects.readHead(FIRST).epoch()).isEqualTo(position.epoch());
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=12");
+    assertThat(objects.readLossReports()).isEmpty();
+  }
+
+  @Test
+  void commandsReadTheWritesOfTheHeir() {
+    Position position = writeAsHeir("append a 2");
+    objects.runFor(Duration.ofSeconds(5));
+
+    BucketHistories.StoredObject stored = readStoredObject();
+    assertThat(stored.history().getLast().position()).isEqualTo(position);
+    assertThat(stored.head().epoch()).isEqualTo(position.epoch());
+    var access = new BucketAccess(getBucket());
+    var owners = new OwnerResolver(access.store, SegmentReader.NO_WAIT);
+    assertThat(
+            access.<Optional<IncarnationId>>await(
+                callback -> owners.findLogAheadOf(KEY, objects.readHead(FIRST), callback)))
+        .isEmpty();
+  }
+
+  @Test
+  void forcedDeletionCoversTheEpochOfACrashedHeir() {
+    waitForRelease();
+    objects.get(FIRST, "get");
+    setHeadsWritable(false);
+    restartAll();
+    objects.get(FIRST, "get");
+    long heirEpoch = readLease(objects.readHead(FIRST).owner()).getSuccession().epoch();
+    restartAll();
+    setHeadsWritable(true);
+
+    checkCommand(new ObjectCommand.Delete());
+
+    assertThat(objects.getEventCount("object_inherited")).isOne();
+    assertThat(objects.readHead(FIRST).erasureLimit().deletedEpoch())
+        .isGreaterThanOrEqualTo(heirEpoch);
+  }
+
+  @Test
+  void forcedDeletionErasesTheWritesOfARunningHeir() {
+    Position position = writeAsHeir("append a 2");
+    setHeadsWritable(true);
+
+    checkCommand(new ObjectCommand.Delete());
+
+    assertThat(objects.readHead(FIRST).erasureLimit().deletedEpoch())
+        .isGreaterThanOrEqualTo(position.epoch());
+    assertThat(objects.get(FIRST, "get").body()).isEmpty();
+  }
+
+  @Test
+  void lossOfTheHeirsLogIsDeclaredForItsEpoch() {
+    writeAsHeir("get");
+    var positions = new ArrayList<Position>();
+    setHeadsWritable(false);
+    DataDirectory disk =
+        objects.loseWrites(
+            FIRST, () -> positions.add(objects.post(FIRST, "append a 2").position()));
+    setHeadsWritable(true);
+
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1");
+    assertThat(objects.readHead(FIRST).claim().explainsAbsence(positions.getFirst())).isTrue();
+    objects.returnDisk(disk);
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=12");
+  }
+
+  @Test
+  void repairOfTheOwnersLogSalvagesTheWritesOfTheHeir() {
+    objects.runFor(Duration.ofSeconds(5));
+    objects.post(FIRST, "append a 2");
+    objects.runFor(Duration.ofSeconds(5));
+    String segmentKey = getBucket().listKeys(Segment.getPrefix(firstLog)).getLast();
+    Position position = writeAsHeir("append a 3");
+    objects.runFor(Duration.ofSeconds(5));
+    for (SimulatedNode node : objects.fleet.getNodes()) {
+      node.kill();
+      node.setDirectory(objects.fleet.createDataDirectory());
+    }
+    getBucket().corruptBody(segmentKey);
+    assertThat(new BucketAccess(getBucket()).repairLog(firstLog))
+        .isInstanceOf(LogRepair.Damage.class);
+    setHeadsWritable(true);
+    objects.fleet.getNodes().forEach(SimulatedNode::start);
+    objects.runFor(Duration.ofMinutes(15));
+
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1");
+    assertThat(objects.readHead(FIRST).claim().explainsAbsence(position)).isTrue();
+    checkAppliedSalvage(true, "a=13");
+  }
+
+  @Test
+  void namesNoHeirBeforeTheFormatIsEnabled() {
+    objects = startFleet(1, Duration.ofSeconds(60));
+    StoredFormats.restartWithFormat(objects, FormatVersion.MIN_ENABLED, FormatVersion.SUCCESSION);
+    objects.post(FIRST, "append a 1");
+    restartAll();
+
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1");
+    assertThat(objects.getEventCount("object_inherited")).isZero();
+  }
+
+  /** Restarts the fleet, and runs {@code commands} while no head can be written. */
+  private Position writeAsHeir(String commands) {
+    setHeadsWritable(false);
+    restartAll();
+    ObjectFleet.Answer answer = objects.post(FIRST, commands);
+    assertThat(answer.status()).as(answer.body()).isEqualTo(200);
+    assertThat(objects.getEventCount("object_inherited")).isOne();
+    return answer.position();
+  }
+
+  private void restartAll() {
+    objects.fleet.getRunningNodes().forEach(SimulatedNode::kill);
+    objects.fleet.getNodes().forEach(SimulatedNode::start);
+    objects.waitUntil("all nodes are ready", () -> objects.fleet.getReadyNodes().size() == 3);
+  }
+
+  private void setHeadsWritable(boolean isWritable) {
+    objects
+        .fleet
+        .getNodes()
+        .forEach(
+            node ->
+                node.getBucketFaults().conflictingPrefix =
+                    isWritable ? null : HistoryKeys.HEAD_PREFIX);
+  }
+
+  /**
+   * Kills all nodes while the CAS of the first head that matches is in flight. The result lets it
+   * land.
+   */
+  private Runnable interceptHeadWrite(Predicate<Head> isLate) {
+    var bodies = new ArrayList<byte[]>();
+    getBucket()
+        .addObserver(
+            (key, previousBody, body) -> {
+              if (key.equals(HEAD_KEY) && bodies.isEmpty() && isLate.test(Head.decode(KEY, body))) {
+                bodies.addAll(List.of(previousBody, body));
+              }
+            });
+    objects.waitUntil("the head is written", () -> !bodies.isEmpty());
+    objects.fleet.getNodes().forEach(SimulatedNode::kill);
+    getBucket().replaceKeys(HEAD_KEY, Map.of(HEAD_KEY, bodies.getFirst()));
+    String etag = getBucket().getEtag(HEAD_KEY);
+    return () -> getBucket().put(HEAD_KEY, etag, bodies.getLast());
+  }
+
+  private IncarnationId findHeirLog() {
+    return objects.findOwner(FIRST).getLogStatus().incarnation();
+  }
+
+  private Lease readLease(IncarnationId log) {
+    return Lease.decode(Lease.getKey(log), getBucket().getBody(Lease.getKey(log)));
+  }
+
+  private void waitForDrain(IncarnationId log) {
+    objects.waitUntil("the log is drained", () -> readLease(log).state() == Lease.State.DRAINED);
+  }
+
+  private BucketHistories.StoredObject readStoredObject() {
+    objects.runFor(Duration.ofSeconds(3));
+    var access = new BucketAccess(getBucket());
+    return access.read(callback -> new BucketHistories(access.store).readObject(KEY, callback));
+  }
+}
