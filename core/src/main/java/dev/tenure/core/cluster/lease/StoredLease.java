@@ -16,7 +16,9 @@ import java.util.List;
  * JSON codec runs too rarely to be compiled, and would stall their loops for milliseconds.
  */
 public record StoredLease(Lease lease, String etag) {
-  /** A state's code is its index, plus their count if a succession follows, which needs format 5. */
+  /**
+   * A state's code is its index, plus their count if a succession follows, which needs format 5.
+   */
   private static final List<Lease.State> STATES = List.of(Lease.State.values());
 
   public ByteWriter write(ByteWriter writer) {

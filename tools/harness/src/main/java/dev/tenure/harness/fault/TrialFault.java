@@ -65,6 +65,7 @@ enum TrialFault {
         }
       }
       case RESTART_ALL -> {
+        target.setBucketFaults("{\"maxWritesPerSecond\": 3500}");
         target.cluster().killAllNodes();
         target.cluster().startStoppedNodes();
       }
