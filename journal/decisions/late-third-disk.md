@@ -30,3 +30,15 @@ new ensemble must reach the last offer before the lease names it. Otherwise a re
 
 The timer keeps running while the wait is skipped, so one commit on time restores the path without extra syncs.
 The request for a mark remains, for an owner whose own disk is the late one, for the joint rule, and for a follower of the previous release.
+
+## On real processes
+
+Three nodes on a busy machine, with journals in memory and proxies that add the round trips. Medians in ms, of 5 s each:
+
+| Writes/s | 1, 1 | 1, 2 | 1, 5 | 1, 30 | 1, 300 | 1, dead | 5, 5 | 5, 30 |
+|---|---|---|---|---|---|---|---|---|
+| 100 | 3.9 | 3.9 | 3.9 | 3.8 | | 3.3 | | |
+| 2,500 | 2.2; 2.1 | 2.7 | (11.9) | (8.2); 2.6 | 2.2 | 2.4 | 6.8 | 8.2 |
+
+In the two measurements in parentheses, other nodes owned boards, so writes were forwarded through the proxies. Each was the third of its cluster.
+Why the boards were placed there was not traced. The shorter timeout's cost in a healthy cluster was not timed.
