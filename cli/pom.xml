@@ -33,6 +33,12 @@
       <artifactId>tenure-harness</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- A node rehearses a failover on it. -->
+    <dependency>
+      <groupId>dev.tenure</groupId>
+      <artifactId>tenure-simulation</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>

@@ -8,7 +8,9 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.OutputStreamAppender;
 import ch.qos.logback.core.encoder.LayoutWrappingEncoder;
+import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.spi.ContextAwareBase;
+import ch.qos.logback.core.spi.FilterReply;
 import dev.tenure.node.config.NodeOptions.LogFormat;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
@@ -20,6 +22,8 @@ import org.slf4j.bridge.SLF4JBridgeHandler;
 public final class LogConfigurator extends ContextAwareBase implements Configurator {
   private static final String PROJECT_LOGGER = "dev.tenure";
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final ScopedValue<Boolean> IS_MUTED = ScopedValue.newInstance();
 
   @Override
   public ExecutionStatus configure(LoggerContext loggerContext) {
@@ -65,6 +69,11 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
     };
   }
 
+  /** Runs {@code task} on this thread, and discards what it logs. */
+  static void runMuted(Runnable task) {
+    ScopedValue.where(IS_MUTED, true).run(task);
+  }
+
   private static void logDroppedOutput(long byteCount) {
     LoggerFactory.getLogger(LogConfigurator.class)
         .warn("output was dropped, because its reader is too slow: byteCount={}", byteCount);
@@ -80,6 +89,13 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
 
     appender.setContext(loggerContext);
 
+    appender.addFilter(
+        new Filter<>() {
+          @Override
+          public FilterReply decide(ILoggingEvent event) {
+            return IS_MUTED.isBound() ? FilterReply.DENY : FilterReply.NEUTRAL;
+          }
+        });
     appender.setEncoder(encoder);
     appender.start();
     Logger root = loggerContext.getLogger(Logger.ROOT_LOGGER_NAME);

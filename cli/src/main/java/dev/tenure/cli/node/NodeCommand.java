@@ -49,6 +49,7 @@ public final class NodeCommand implements Callable<Integer> {
       Thread.ofPlatform().daemon().start(AddressSpaceHolder::start);
     }
     HeapSizer.start();
+    WarmUp.startIfAffordable();
     // Without the halt, the exit code after a signal would not tell a clean shutdown.
     Runtime.getRuntime()
         .addShutdownHook(

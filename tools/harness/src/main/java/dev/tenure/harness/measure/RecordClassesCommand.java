@@ -49,7 +49,9 @@ public final class RecordClassesCommand implements Callable<Integer> {
     var options =
         new ClusterOptions(directory)
             .setToolJavaOptions(javaOptions)
-            .setNodeJavaOptions(javaOptions.replace("UseG1GC", "UseZGC"))
+            // Nodes of this size warm up.
+            .setNodeJavaOptions(
+                javaOptions.replace("UseG1GC", "UseZGC") + " -Xmx2g -XX:ActiveProcessorCount=4")
             .addNodeArguments("--shards", "2");
     try {
       try (LocalCluster cluster = LocalCluster.start(options)) {
