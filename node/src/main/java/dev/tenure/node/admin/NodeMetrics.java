@@ -178,23 +178,35 @@ public final class NodeMetrics implements EventRecorder {
     return bucketHealth;
   }
 
+  private record BucketCounters(Counter requests, Counter bytes) {}
+
   public Consumer<S3Bucket.Sample> createBucketListener(String poolName) {
+    // Registering a counter again for each request would sort and filter its tags.
+    var countersByOutcome = new ConcurrentHashMap<String, BucketCounters>();
     return sample -> {
       bucketHealth.recordSample(sample);
       bucketLatency.recordLatency(sample.durationNanos());
-      Counter.builder("bucket.requests")
-          .description("Attempts of bucket requests; status 0 means no response")
-          .tags("pool", poolName, "operation", sample.operation())
-          .tag("status", String.valueOf(sample.status()))
-          .tag("result", sample.isFailure() ? "failed" : "answered")
-          .register(registry)
-          .increment();
-      Counter.builder("bucket.bytes")
-          .description("Bytes of request and response bodies")
-          .tags("pool", poolName, "operation", sample.operation())
-          .register(registry)
-          .increment((double) sample.byteCount());
+      BucketCounters counters =
+          countersByOutcome.computeIfAbsent(
+              sample.operation() + sample.status() + sample.isFailure(),
+              _ -> registerBucketCounters(poolName, sample));
+      counters.requests().increment();
+      counters.bytes().increment((double) sample.byteCount());
     };
+  }
+
+  private BucketCounters registerBucketCounters(String poolName, S3Bucket.Sample sample) {
+    return new BucketCounters(
+        Counter.builder("bucket.requests")
+            .description("Attempts of bucket requests; status 0 means no response")
+            .tags("pool", poolName, "operation", sample.operation())
+            .tag("status", String.valueOf(sample.status()))
+            .tag("result", sample.isFailure() ? "failed" : "answered")
+            .register(registry),
+        Counter.builder("bucket.bytes")
+            .description("Bytes of request and response bodies")
+            .tags("pool", poolName, "operation", sample.operation())
+            .register(registry));
   }
 
   /** Returns the Prometheus text, with the gauges of {@code status}. */
