@@ -5,6 +5,7 @@ import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.session.routing.Router;
 import dev.tenure.node.app.ApplicationJar;
 import dev.tenure.node.heap.SocketMemory;
+import dev.tenure.node.loop.ClosingOrder;
 import dev.tenure.node.loop.NodeLoops;
 import dev.tenure.node.loop.SocketTransport;
 import dev.tenure.node.script.ScriptApplication;
@@ -114,6 +115,7 @@ public final class Gateway implements AutoCloseable {
           bound.cause());
     }
     listener = bound.channel();
+    ClosingOrder.prioritizeChannel(listener);
     bufferGuard.start();
   }
 

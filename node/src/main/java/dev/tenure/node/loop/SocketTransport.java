@@ -93,6 +93,7 @@ public final class SocketTransport {
               .formatted(address.getHostString(), address.getPort(), binding.cause()),
           binding.cause());
     }
+    ClosingOrder.prioritizeChannel(binding.channel());
     return ((InetSocketAddress) binding.channel().localAddress()).getPort();
   }
 }

@@ -4,6 +4,7 @@ import dev.tenure.core.model.Address;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.port.PeerNetwork;
 import dev.tenure.node.common.OpenFileBudget;
+import dev.tenure.node.loop.ClosingOrder;
 import dev.tenure.node.loop.CoreLoop;
 import dev.tenure.node.loop.SocketTransport;
 import dev.tenure.node.transport.AcceptHandshake.Decision;
@@ -37,7 +38,6 @@ public final class TlsPeerNetwork implements PeerNetwork, AutoCloseable {
   private final EventLoopGroup heartbeatThread =
       SocketTransport.createEventLoopGroup("tenure-peer-heartbeat", 1);
   private final List<LoopTransport> transports = new ArrayList<>();
-  private final ClosingOrder closingOrder = new ClosingOrder();
   private final Connections connections = new Connections();
   private volatile @Nullable Receiver receiver;
   private volatile @Nullable PeerConnector connector;
@@ -59,13 +59,6 @@ public final class TlsPeerNetwork implements PeerNetwork, AutoCloseable {
     return SocketTransport.bindServer(
         new ServerBootstrap()
             .group(heartbeatThread)
-            .handler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel listener) {
-                    closingOrder.prioritizeChannel(listener);
-                  }
-                })
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
@@ -149,7 +142,7 @@ public final class TlsPeerNetwork implements PeerNetwork, AutoCloseable {
     @Override
     public void adoptChannel(Channel channel, Hello hello, Purpose purpose, int loopIndex) {
       if (purpose == Purpose.HEARTBEAT) {
-        closingOrder.prioritizeChannel(channel);
+        ClosingOrder.prioritizeChannel(channel);
         PeerChannels.addFrameHandler(
             channel,
             (_, _) -> {

@@ -1,4 +1,4 @@
-package dev.tenure.node.transport;
+package dev.tenure.node.loop;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
@@ -11,22 +11,24 @@ import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 
 /**
- * Makes Linux close the sockets by which peers notice a kill before those of the clients. It closes
- * a dead process's sockets from the highest descriptor down, at about 20 ms for each thousand, and
- * the peer port has one of the lowest. See journal/decisions/crash-stall.md.
+ * Makes Linux close a killed node's ports and heartbeat connections first. It closes sockets from
+ * the highest descriptor down, at about 20 ms for each thousand, and those have the lowest. Peers
+ * would meanwhile notice nothing, and clients would reconnect to the dead node's port.
  *
- * <p>Thread: the channel's loop.
+ * <p>Thread: any, unless another may close the channel meanwhile.
  */
-final class ClosingOrder {
+public final class ClosingOrder {
   private static final int F_DUPFD_CLOEXEC = 1030;
   private static final int DUPLICATE_COUNT = 64;
 
   /** The kernel's table then takes 2 MiB. */
   private static final int MAX_DESCRIPTOR_COUNT = 1 << 18;
 
-  private final int firstDescriptor =
+  private static final int FIRST_DESCRIPTOR =
       Math.clamp(OpenFileBudget.readFromProcess().openFileLimit(), 0, MAX_DESCRIPTOR_COUNT)
           - DUPLICATE_COUNT;
+
+  private ClosingOrder() {}
 
   private static final class Calls {
     static final MethodHandle FCNTL =
@@ -41,7 +43,7 @@ final class ClosingOrder {
    * Gives the socket a second, high descriptor until {@code channel} closes. Without epoll or a
    * free descriptor it does nothing, and a kill is only noticed later.
    */
-  void prioritizeChannel(Channel channel) {
+  public static void prioritizeChannel(Channel channel) {
     if (channel instanceof UnixChannel socket && channel.isOpen()) {
       int duplicate = duplicateDescriptor(socket.fd().intValue());
       if (duplicate >= 0) {
@@ -50,9 +52,9 @@ final class ClosingOrder {
     }
   }
 
-  private int duplicateDescriptor(int descriptor) {
+  private static int duplicateDescriptor(int descriptor) {
     try {
-      return (int) Calls.FCNTL.invokeExact(descriptor, F_DUPFD_CLOEXEC, firstDescriptor);
+      return (int) Calls.FCNTL.invokeExact(descriptor, F_DUPFD_CLOEXEC, FIRST_DESCRIPTOR);
     } catch (Throwable e) {
       throw new LinkageError("cannot call fcntl", e);
     }

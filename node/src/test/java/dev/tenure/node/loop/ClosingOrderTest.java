@@ -1,9 +1,8 @@
-package dev.tenure.node.transport;
+package dev.tenure.node.loop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.tenure.node.loop.SocketTransport;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -27,11 +26,9 @@ class ClosingOrderTest {
       int original = channel.fd().intValue();
       String socket = readTarget(DESCRIPTORS.resolve(Integer.toString(original)));
 
-      group.submit(() -> new ClosingOrder().prioritizeChannel(channel)).sync();
+      group.submit(() -> ClosingOrder.prioritizeChannel(channel)).sync();
       List<Integer> descriptors = listDescriptors(socket);
       channel.close().sync();
-      // Its listeners run after the waiters are woken.
-      group.submit(() -> {}).sync();
 
       assertThat(descriptors).hasSize(2).startsWith(original);
       assertThat(descriptors.getLast()).isGreaterThan(900);
