@@ -190,7 +190,7 @@ class BucketCommandsTest extends EmulatedBucketTest {
     run("import", file.toString());
     putBlob("large", 0);
 
-    JsonNode report = run("collect", "--json", "--retention", "1s").parseJson();
+    JsonNode report = run("collect", "--json", "--retention", "1h").parseJson();
 
     assertThat(report.path("deletedBytes").asInt()).isEqualTo(5);
     assertThat(run("verify").exitCode()).isZero();
