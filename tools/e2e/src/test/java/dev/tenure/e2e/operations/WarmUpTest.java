@@ -22,7 +22,9 @@ class WarmUpTest {
       LocalNode node = cluster.getNodes().getFirst();
 
       Polling.waitUntil(
-          "the warm-up has ended", Duration.ofMinutes(5), () -> node.readLog().contains("warm-up "));
+          "the warm-up has ended",
+          Duration.ofMinutes(5),
+          () -> node.readLog().contains("warm-up "));
 
       assertThat(node.readLog()).contains("warm-up finished").doesNotContain("lease revoked");
       assertThat(node.fetchMetrics()).doesNotContain("rehearsal", "log_closed");
