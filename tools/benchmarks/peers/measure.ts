@@ -5,6 +5,7 @@ import type { Durations, Measurement } from './measurement.ts';
 import { Servers } from './servers.ts';
 import { startEtcd } from './systems/etcd.ts';
 import { startRestate } from './systems/restate.ts';
+import { startRivet } from './systems/rivet.ts';
 import { measureTenure } from './systems/tenure.ts';
 import { startWorkerdCluster, startWorkerdWithThreads } from './systems/workerd.ts';
 
@@ -36,6 +37,8 @@ async function measureSystem(): Promise<Measurement> {
       return measurePeer(servers, await startWorkerdCluster(servers), durations);
     case 'restate':
       return measurePeer(servers, await startRestate(servers), durations);
+    case 'rivet':
+      return measurePeer(servers, await startRivet(servers), durations);
     default:
       throw new Error(`unknown system '${system}'`);
   }

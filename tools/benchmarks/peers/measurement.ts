@@ -4,6 +4,13 @@ export interface Measurement {
   fixedRate: { p50Millis: number; p99Millis: number; failedWrites: number };
   /** The closed-loop phase with the highest throughput. */
   saturation: Saturation;
+  /** An open loop at FAILOVER_RATE, in which one of three nodes is killed. */
+  failover?: Failover;
+}
+
+export interface Failover {
+  slowestWriteMillis: number;
+  failedWrites: number;
 }
 
 export interface Saturation {
@@ -16,6 +23,8 @@ export interface Saturation {
 }
 
 export const FIXED_RATE = 2500;
+export const FAILOVER_RATE = 1000;
+export const FAILOVER_SECONDS = 3;
 export const BOARD_COUNT = 1000;
 
 export interface Durations {

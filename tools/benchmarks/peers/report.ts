@@ -39,12 +39,13 @@ const headings = [
   'In flight',
   'CPU, µs/write',
   'Bucket CPU, µs/write',
+  'Stall after a kill, s',
   'Failed writes',
 ];
 console.log();
 printRow(headings);
 printRow(headings.map(() => '---'));
-for (const [system, { fixedRate, saturation }] of measurements) {
+for (const [system, { fixedRate, saturation, failover }] of measurements) {
   printRow([
     system,
     fixedRate.p50Millis.toFixed(2),
@@ -53,7 +54,8 @@ for (const [system, { fixedRate, saturation }] of measurements) {
     saturation.inFlightCount,
     saturation.serverCpuMicrosPerWrite.toFixed(1),
     saturation.bucketCpuMicrosPerWrite.toFixed(1),
-    fixedRate.failedWrites + saturation.failedWrites,
+    failover ? (failover.slowestWriteMillis / 1000).toFixed(2) : '',
+    fixedRate.failedWrites + saturation.failedWrites + (failover?.failedWrites ?? 0),
   ]);
 }
 

@@ -16,7 +16,7 @@ export type CpuMicros = Record<Role, number>;
 export class Servers {
   readonly dataDirectory: string;
   readonly #logDirectory: string;
-  readonly #children: ChildProcess[] = [];
+  readonly #childrenByName = new Map<string, ChildProcess>();
   readonly #pids: Record<Role, number[]> = { server: [], bucket: [] };
 
   constructor(directory: string) {
@@ -40,15 +40,22 @@ export class Servers {
     if (child.pid === undefined) {
       throw new Error(`cannot start ${executable}`);
     }
-    this.#children.push(child);
+    this.#childrenByName.set(name, child);
     return child.pid;
   }
 
-  async killProcesses(): Promise<void> {
-    for (const child of this.#children) {
-      child.removeAllListeners('exit').kill('SIGKILL');
-      await once(child, 'exit');
-    }
+  async killProcesses(names = [...this.#childrenByName.keys()]): Promise<void> {
+    const children = [...this.#childrenByName].filter(([name]) => names.includes(name));
+    await Promise.all(
+      children.map(([, child]) => {
+        child.removeAllListeners('exit').kill('SIGKILL');
+        return once(child, 'exit');
+      }),
+    );
+  }
+
+  readLog(name: string): string {
+    return readFileSync(`${this.#logDirectory}/${name}.log`, 'utf8');
   }
 
   /** Starts a process whose CPU time counts as the system's own. */
@@ -93,10 +100,18 @@ export async function retryUntilSuccess<T>(attempt: () => T | Promise<T>): Promi
 }
 
 /** Returns the response body, or throws unless the status is 2xx. */
-export async function fetchText(url: string, method = 'GET', json?: unknown): Promise<string> {
+export async function fetchText(
+  url: string,
+  method = 'GET',
+  json?: unknown,
+  token?: string,
+): Promise<string> {
   const response = await fetch(url, {
     method,
-    headers: { 'content-type': 'application/json' },
+    headers: {
+      'content-type': 'application/json',
+      ...(token && { authorization: `Bearer ${token}` }),
+    },
     body: json === undefined ? null : JSON.stringify(json),
     signal: AbortSignal.timeout(10_000),
   });

@@ -3,7 +3,9 @@ import { connect } from 'node:http2';
 import { WebSocket } from 'ws';
 import { HOST } from '../servers.ts';
 
-export type Protocol = 'websocket' | 'etcd' | 'restate';
+export type Protocol = 'websocket' | 'rivet' | 'etcd' | 'restate';
+
+export const RIVET_TOKEN = 'token-of-the-local-benchmark-engines';
 
 /** Stores one shape, and resolves when the server has confirmed it. */
 export type WriteShape = (board: number, shapeId: string, value: string) => Promise<void>;
@@ -11,12 +13,25 @@ export type WriteShape = (board: number, shapeId: string, value: string) => Prom
 export function createClient(protocol: Protocol, ports: number[]): WriteShape {
   switch (protocol) {
     case 'websocket':
-      return createWebSocketClient(ports);
+      return createWebSocketClient(ports, String);
+    case 'rivet':
+      return createWebSocketClient(ports, formatRivetPath);
     case 'etcd':
       return createEtcdClient(ports);
     case 'restate':
       return createRestateClient(ports);
   }
+}
+
+function formatRivetPath(board: number): string {
+  const query = new URLSearchParams({
+    'rvt-namespace': 'default',
+    'rvt-pool': 'default',
+    'rvt-method': 'getOrCreate',
+    'rvt-key': `board-${board}`,
+    'rvt-token': RIVET_TOKEN,
+  });
+  return `gateway/board/websocket/shapes?${query.toString()}`;
 }
 
 function selectForBoard<T>(choices: T[], board: number): T {
@@ -34,11 +49,11 @@ interface BoardSocket {
 }
 
 /** One socket a board. The server confirms a write by sending its shape id back. */
-function createWebSocketClient(ports: number[]): WriteShape {
+function createWebSocketClient(ports: number[], formatPath: (board: number) => string): WriteShape {
   const sockets = new Map<number, BoardSocket>();
 
   function openSocket(board: number): BoardSocket {
-    const url = `ws://${HOST}:${selectForBoard(ports, board)}/${board}`;
+    const url = `ws://${HOST}:${selectForBoard(ports, board)}/${formatPath(board)}`;
     const socket = new WebSocket(url, { perMessageDeflate: false });
     const entry: BoardSocket = { socket, opened: once(socket, 'open'), unconfirmed: new Map() };
     const failWrites = () => {

@@ -8,7 +8,7 @@ import { createClient, type Protocol } from './clients.ts';
 export type Phase =
   | { kind: 'activate'; inFlightCount: number; seconds: number }
   | { kind: 'closed'; inFlightCount: number; seconds: number }
-  | { kind: 'open'; writesPerSecond: number; seconds: number };
+  | { kind: 'open'; writesPerSecond: number; seconds: number; retries?: boolean };
 
 export interface PhaseResult {
   /** One entry for each write that was sent. */
@@ -21,6 +21,8 @@ export interface PhaseResult {
 const ZIPF_EXPONENT = 0.99;
 const VALUE_LENGTH = 200;
 const DRAIN_TIMEOUT_MILLIS = 5000;
+const RETRY_DRAIN_TIMEOUT_MILLIS = 120_000;
+const MIN_RETRY_DELAY_MILLIS = 100;
 
 const [protocol, ...ports] = process.argv.slice(2);
 const writeShape = createClient(protocol as Protocol, ports.map(Number));
@@ -42,6 +44,22 @@ function drawValue(): string {
   return randomText.slice(offset, offset + VALUE_LENGTH);
 }
 
+/** Sends again each time that the wait has grown by a quarter, and accepts any confirmation. */
+async function writeWithRetries(board: number, shapeId: string, value: string): Promise<void> {
+  const startMillis = performance.now();
+  const confirmation = Promise.withResolvers<true>();
+  for (let attemptIndex = 0; ; attemptIndex++) {
+    writeShape(board, `${shapeId}-${attemptIndex}`, value).then(
+      () => confirmation.resolve(true),
+      () => undefined,
+    );
+    const delayMillis = Math.max(MIN_RETRY_DELAY_MILLIS, (performance.now() - startMillis) / 4);
+    if (await Promise.race([confirmation.promise, sleep(delayMillis, false)])) {
+      return;
+    }
+  }
+}
+
 async function runPhase(phase: Phase): Promise<PhaseResult> {
   const startMillis = performance.now();
   const endMillis = startMillis + phase.seconds * 1000;
@@ -50,13 +68,15 @@ async function runPhase(phase: Phase): Promise<PhaseResult> {
   const unconfirmed = new Map<number, number>();
   let confirmedInTimeCount = 0;
   let pendingCount = 0;
+  const retries = phase.kind === 'open' && phase.retries;
+  const write = retries ? writeWithRetries : writeShape;
 
   async function sendWrite(board: number, scheduledMillis: number): Promise<void> {
     const shapeNumber = nextShapeNumber++;
     unconfirmed.set(shapeNumber, scheduledMillis);
     pendingCount++;
     try {
-      await writeShape(board, `${process.pid}-${shapeNumber}`, drawValue());
+      await write(board, `${process.pid}-${shapeNumber}`, drawValue());
       unconfirmed.delete(shapeNumber);
       latenciesMillis.push(performance.now() - scheduledMillis);
       confirmedInTimeCount += performance.now() <= endMillis ? 1 : 0;
@@ -88,7 +108,8 @@ async function runPhase(phase: Phase): Promise<PhaseResult> {
   }
 
   const busyFraction = performance.eventLoopUtilization(startUtilization).utilization;
-  while (pendingCount > 0 && performance.now() < endMillis + DRAIN_TIMEOUT_MILLIS) {
+  const drainEndMillis = endMillis + (retries ? RETRY_DRAIN_TIMEOUT_MILLIS : DRAIN_TIMEOUT_MILLIS);
+  while (pendingCount > 0 && performance.now() < drainEndMillis) {
     await sleep(5);
   }
   unconfirmed.forEach((millis) => latenciesMillis.push(performance.now() - millis));

@@ -2,9 +2,12 @@ import { fork, type ChildProcess } from 'node:child_process';
 import { once } from 'node:events';
 import { setTimeout as sleep } from 'node:timers/promises';
 import {
+  FAILOVER_RATE,
+  FAILOVER_SECONDS,
   FIXED_RATE,
   selectHighestThroughput,
   type Durations,
+  type Failover,
   type Measurement,
   type Saturation,
 } from '../measurement.ts';
@@ -19,6 +22,13 @@ export interface Peer {
   generatorCount: number;
   inFlightCounts: number[];
   sustainsFixedRate: boolean;
+  /** Absent if the system has one node. */
+  failover?: NodeFailure;
+}
+
+interface NodeFailure {
+  serverNames: string[];
+  survivingPorts: number[];
 }
 
 const ACTIVATION_TIMEOUT_SECONDS = 20;
@@ -87,13 +97,13 @@ async function measureFixedRate(
   };
 }
 
-export async function measurePeer(
-  servers: Servers,
-  peer: Peer,
-  durations: Durations,
-): Promise<Measurement> {
-  const generators = Array.from({ length: peer.generatorCount }, () =>
-    fork(`${import.meta.dirname}/generator.ts`, [peer.protocol, ...peer.ports.map(String)], {
+async function startGenerators(
+  protocol: Protocol,
+  ports: number[],
+  count: number,
+): Promise<ChildProcess[]> {
+  const generators = Array.from({ length: count }, () =>
+    fork(`${import.meta.dirname}/generator.ts`, [protocol, ...ports.map(String)], {
       serialization: 'advanced',
     }),
   );
@@ -102,6 +112,37 @@ export async function measurePeer(
     inFlightCount: 16,
     seconds: ACTIVATION_TIMEOUT_SECONDS,
   });
+  return generators;
+}
+
+/** The generator enters only at the survivors, so it does not have to notice the failure. */
+async function measureFailover(
+  servers: Servers,
+  protocol: Protocol,
+  failure: NodeFailure,
+): Promise<Failover> {
+  const generators = await startGenerators(protocol, failure.survivingPorts, 1);
+  const [results] = await Promise.all([
+    runPhase(generators, {
+      kind: 'open',
+      writesPerSecond: FAILOVER_RATE,
+      seconds: FAILOVER_SECONDS,
+      retries: true,
+    }),
+    sleep(1000).then(() => servers.killProcesses(failure.serverNames)),
+  ]);
+  return {
+    slowestWriteMillis: Math.max(...results.flatMap((result) => result.latenciesMillis)),
+    failedWrites: sum(results.map((result) => result.failedCount)),
+  };
+}
+
+export async function measurePeer(
+  servers: Servers,
+  peer: Peer,
+  durations: Durations,
+): Promise<Measurement> {
+  const generators = await startGenerators(peer.protocol, peer.ports, peer.generatorCount);
   const warmUp = await measureClosedLoop(
     servers,
     generators,
@@ -119,8 +160,14 @@ export async function measurePeer(
       await measureClosedLoop(servers, generators, inFlightCount, durations.saturationSeconds),
     );
   }
+  const fixedRate =
+    earlyFixedRate ?? (await measureFixedRate(generators, durations.fixedRateSeconds));
+  generators.forEach((generator) => generator.kill());
   return {
-    fixedRate: earlyFixedRate ?? (await measureFixedRate(generators, durations.fixedRateSeconds)),
+    fixedRate,
     saturation: selectHighestThroughput(phases),
+    ...(peer.failover && {
+      failover: await measureFailover(servers, peer.protocol, peer.failover),
+    }),
   };
 }

@@ -45,6 +45,7 @@ export async function startEtcd(servers: Servers): Promise<Peer> {
     );
   }
   const leaderPort = await retryUntilSuccess(findLeaderPort);
+  const isLeader = ({ clientPort }: { clientPort: number }) => clientPort === leaderPort;
   // With 5,000 unapplied entries, etcd refuses writes.
   return {
     protocol: 'etcd',
@@ -52,5 +53,9 @@ export async function startEtcd(servers: Servers): Promise<Peer> {
     generatorCount: 8,
     sustainsFixedRate: true,
     inFlightCounts: [512, 3072],
+    failover: {
+      serverNames: members.filter(isLeader).map(({ name }) => name),
+      survivingPorts: members.filter((each) => !isLeader(each)).map(({ clientPort }) => clientPort),
+    },
   };
 }

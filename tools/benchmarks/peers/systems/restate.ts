@@ -74,5 +74,6 @@ export async function startRestate(servers: Servers): Promise<Peer> {
     generatorCount: 2,
     sustainsFixedRate: false,
     inFlightCounts: [256],
+    failover: { serverNames: ['restate-2'], survivingPorts: ports.slice(0, 2) },
   };
 }

@@ -1,9 +1,12 @@
 import { execFile } from 'node:child_process';
 import { promisify } from 'node:util';
 import {
+  FAILOVER_RATE,
+  FAILOVER_SECONDS,
   FIXED_RATE,
   selectHighestThroughput,
   type Durations,
+  type Failover,
   type Measurement,
   type Saturation,
 } from '../measurement.ts';
@@ -19,6 +22,19 @@ interface BenchReport {
 const LAUNCHER = `${import.meta.dirname}/../../../../target/tenure/bin/tenure`;
 const IN_FLIGHT_COUNTS = [8192, 32_768];
 const JIT_WARM_UP_RATE = 20_000;
+
+/** A third of the sockets are at the killed node, and must move. */
+async function measureFailover(durations: Durations, options: string[]): Promise<Failover> {
+  const { stdout } = await promisify(execFile)(LAUNCHER, [
+    ...['fault-run', 'bench', '--json', '--trials=1', '--skip-reference'],
+    `--rate=${FAILOVER_RATE}`,
+    `--warm-up=${durations.warmUpSeconds}s`,
+    `--fault-duration=${FAILOVER_SECONDS}s`,
+    ...options,
+  ]);
+  const report = JSON.parse(stdout) as { slowestWriteMillis: { max: number } };
+  return { slowestWriteMillis: report.slowestWriteMillis.max, failedWrites: 0 };
+}
 
 /** Three nodes with default settings, on the emulator with the latency of S3. */
 export async function measureTenure(
@@ -67,5 +83,6 @@ export async function measureTenure(
   return {
     fixedRate: { p50Millis: confirmMillis.p50, p99Millis: confirmMillis.p99, failedWrites },
     saturation: selectHighestThroughput(phases),
+    failover: await measureFailover(durations, [`--directory=${directory}`, ...applicationOptions]),
   };
 }

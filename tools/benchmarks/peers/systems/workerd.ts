@@ -3,6 +3,7 @@ import { randomBytes } from 'node:crypto';
 import { mkdirSync, writeFileSync } from 'node:fs';
 import type { Peer } from '../load/measure-peer.ts';
 import { fetchText, HOST, MODULES_DIRECTORY, retryUntilSuccess, type Servers } from '../servers.ts';
+import { startMinio } from './minio.ts';
 
 const CONFIGURATION = `
 using Workerd = import "/workerd/workerd.capnp";
@@ -83,29 +84,14 @@ export async function startWorkerdWithThreads(
 /** Three instances on a local MinIO, with no added bucket latency. */
 export async function startWorkerdCluster(servers: Servers): Promise<Peer> {
   writeWorker(servers);
-  const secret = randomBytes(32).toString('hex');
-  const minioAddress = `${HOST}:9000`;
-  mkdirSync(`${servers.dataDirectory}/minio/boards`, { recursive: true });
-  const minioPid = servers.startProcess(
-    'minio',
-    ['minio', 'server', 'minio', '--quiet', '--address', minioAddress],
-    {
-      MINIO_ROOT_USER: 'workerd',
-      MINIO_ROOT_PASSWORD: secret,
-      MINIO_BROWSER: 'off',
-      MINIO_UPDATE: 'off',
-    },
-  );
-  servers.trackProcess('bucket', minioPid);
-  await retryUntilSuccess(() => fetchText(`http://${minioAddress}/minio/health/cluster`));
-
+  const bucket = await startMinio(servers);
   const environment = {
-    AWS_ACCESS_KEY_ID: 'workerd',
-    AWS_SECRET_ACCESS_KEY: secret,
-    AWS_REGION: 'us-east-1',
-    AWS_ENDPOINT_URL: `http://${minioAddress}`,
-    WORKERD_CLUSTER_BUCKET: 's3://boards/cluster',
-    WORKERD_CLUSTER_KEY: secret,
+    AWS_ACCESS_KEY_ID: bucket.accessKeyId,
+    AWS_SECRET_ACCESS_KEY: bucket.secretAccessKey,
+    AWS_REGION: bucket.region,
+    AWS_ENDPOINT_URL: bucket.endpoint,
+    WORKERD_CLUSTER_BUCKET: `s3://${bucket.name}/cluster`,
+    WORKERD_CLUSTER_KEY: randomBytes(32).toString('hex'),
   };
   const ports = [];
   for (const index of [0, 1, 2]) {
@@ -118,5 +104,6 @@ export async function startWorkerdCluster(servers: Servers): Promise<Peer> {
     generatorCount: 2,
     sustainsFixedRate: false,
     inFlightCounts: [512, 4096],
+    failover: { serverNames: ['workerd-2'], survivingPorts: ports.slice(0, 2) },
   };
 }
