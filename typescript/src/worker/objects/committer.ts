@@ -169,7 +169,7 @@ export class Committer implements GateOwner, Suspect {
     this.#retentions.forEach(({ cancel }) => cancel?.());
   }
 
-  /** Code can also continue outside a task, for example after `crypto.subtle`. */
+  /** Code can also continue outside a task, for example after the I/O of a Node.js module. */
   #scheduleCommit(): void {
     if (!this.#isTaskRunning && !this.#isCommitScheduled) {
       this.#isCommitScheduled = true;

@@ -6,6 +6,7 @@ import 'core-js/modules/es.object.group-by.js';
 import 'core-js/modules/es.promise.try.js';
 import 'core-js/modules/es.promise.with-resolvers.js';
 import 'core-js/es/set/index.js';
+import { runGatedIo } from '../input-gate.js';
 import { fetch } from './fetch.js';
 import { Request, Response } from './http.js';
 import { clearTimer, scheduler, setInterval, setTimeout } from './timers.js';
@@ -16,7 +17,20 @@ import {
   WebSocketRequestResponsePair,
 } from './web-socket.js';
 
+/** Code that continued outside a task would pass a closed gate, and hide from the watchdog. */
+function gateCryptography(): void {
+  const prototype = Object.getPrototypeOf(crypto.subtle) as Record<string, unknown>;
+  for (const [name, method] of Object.entries(prototype)) {
+    if (typeof method === 'function') {
+      prototype[name] = function (this: unknown, ...parameters: unknown[]) {
+        return runGatedIo(() => Reflect.apply(method, this, parameters) as Promise<unknown>);
+      };
+    }
+  }
+}
+
 export function installGlobals(): void {
+  gateCryptography();
   const globals = {
     self: globalThis,
     fetch,

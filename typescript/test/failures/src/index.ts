@@ -94,6 +94,9 @@ export class Counter extends TenureObject<Env> {
       server.send('welcome');
       return new Response(null, { status: 101, webSocket: client });
     }
+    if (request.headers.has('x-digest')) {
+      await crypto.subtle.digest('SHA-256', new Uint8Array(1));
+    }
     const result = this.runCommand((await request.text()) || 'read');
     if (request.headers.has('x-delay')) {
       await new Promise((resolve) => setTimeout(resolve, Number(request.headers.get('x-delay'))));

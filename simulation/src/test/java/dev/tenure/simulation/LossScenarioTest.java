@@ -24,8 +24,6 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Beyond the fault budget: R10, R11, and what R13 and R15 mean after a loss. */
 class LossScenarioTest {
@@ -108,10 +106,18 @@ class LossScenarioTest {
     assertThat(read.position().epoch()).isGreaterThan(write.position().epoch());
   }
 
+  @Test
+  void appliesSalvagedPagesToAnUnchangedDatabase() {
+    checkSalvageOfPages(false);
+  }
+
+  @Test
+  void keepsSalvagedPagesFromADatabaseThatHasDiverged() {
+    checkSalvageOfPages(true);
+  }
+
   /** The script checks that its database agrees with its keys, also in its cached copy. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void appliesSalvagedPagesOnlyToADatabaseThatHasNotDiverged(boolean diverges) {
+  private static void checkSalvageOfPages(boolean diverges) {
     CoreConfig config = SimulationConfigs.createDefaultConfig(GRACE);
     var cluster = SimulatedCluster.startNodes(3, SEED, config, TypeOptions.NONE);
     Observation stored = cluster.writeAndWaitForAck(OBJECT_ID);

@@ -340,6 +340,22 @@ class RuleMutationTest {
             "corrupt_data",
             new Patch("storage.history.History", "return isKnownToContain(position) &&", "return")),
         new Mutation(
+            "a script keeps its copy of the state through a salvage",
+            LossScenarioTest.class,
+            "appliesSalvagedPagesToAnUnchangedDatabase",
+            "P3: a commit applies to another state",
+            new Patch(
+                "object.actor.ScriptPipeline", "work instanceof SalvageWork", "work == null")),
+        new Mutation(
+            "salvage applies pages to a changed object",
+            LossScenarioTest.class,
+            "keepsSalvagedPagesFromADatabaseThatHasDiverged",
+            "execution",
+            new Patch(
+                "object.turn.SalvageWork",
+                "this.isObjectUnchanged = isObjectUnchanged;",
+                "this.isObjectUnchanged = true;")),
+        new Mutation(
             "R14: an object is dropped without a checkpoint",
             suite,
             "idleObjectIsReleasedAndContinuesInANewEpoch",

@@ -174,10 +174,7 @@ final class ShardWorker implements ScriptHost {
   @Override
   public Instance activate(
       ObjectId objectId, StateSnapshot state, List<ScriptEvent.Socket> sockets, Listener listener) {
-    long byteCount =
-        INSTANCE_OVERHEAD_BYTES
-            + state.getStorageByteSize()
-            + state.getEntryCount() * ENTRY_OVERHEAD_BYTES;
+    long byteCount = estimateBytes(state.getStorageByteSize(), state.getEntryCount());
     var instance = new WorkerInstance(++lastId, objectId, listener, byteCount);
     if (byteCount > config.maxMemoryBytes() / 2) {
       String message =
@@ -187,8 +184,8 @@ final class ShardWorker implements ScriptHost {
       return instance;
     }
     stateBytes += byteCount;
-    dropIdleInstances();
     instances.put(instance.generation, instance);
+    dropIdleInstances();
     send(EventEncoder.encodeActivation(instance.generation, objectId, state, sockets));
     return instance;
   }
@@ -198,12 +195,17 @@ final class ShardWorker implements ScriptHost {
     return quarantineEndMillis.getOrDefault(objectId, 0L);
   }
 
+  private static long estimateBytes(long storageBytes, int entryCount) {
+    return INSTANCE_OVERHEAD_BYTES + storageBytes + entryCount * ENTRY_OVERHEAD_BYTES;
+  }
+
   private void dropIdleInstances() {
     long excessBytes = stateBytes - limitBytes / STATE_MEMORY_DIVISOR;
     var dropped = new ArrayList<WorkerInstance>();
     for (var oldest = instances.values().iterator(); excessBytes > 0 && oldest.hasNext(); ) {
       WorkerInstance instance = oldest.next();
-      if (instance.listener.isIdle()) {
+      // The newest stays, or a state above the threshold would be loaded again after each use.
+      if (oldest.hasNext() && instance.listener.isIdle()) {
         dropped.add(instance);
         excessBytes -= instance.byteCount;
       }
@@ -440,7 +442,7 @@ final class ShardWorker implements ScriptHost {
     final long generation;
     final ObjectId objectId;
     final Listener listener;
-    final long byteCount;
+    long byteCount;
     private boolean isBusy;
     private boolean isRetiring;
 
@@ -465,6 +467,17 @@ final class ShardWorker implements ScriptHost {
     public void reportReleased(long releaseSequence) {
       sendIfActive(
           "released", frame -> frame.getJson().writeNumberProperty("sequence", releaseSequence));
+    }
+
+    @Override
+    public void reportStateSize(long storageBytes, int entryCount) {
+      long newBytes = estimateBytes(storageBytes, entryCount);
+      if (Math.abs(newBytes - byteCount) > INSTANCE_OVERHEAD_BYTES
+          && instances.containsKey(generation)) {
+        stateBytes += newBytes - byteCount;
+        byteCount = newBytes;
+        scheduler.defer(ShardWorker.this::dropIdleInstances);
+      }
     }
 
     @Override

@@ -103,6 +103,8 @@ final class ScriptPipeline {
       return mailbox.take(1, Long.MAX_VALUE);
     } else if (generation != null) {
       generation.takeCommits(items);
+      generation.instance.reportStateSize(
+          getState().getStorageByteSize(), getState().getEntryCount());
     }
     takeFromMailbox(items);
     return items.toArray(Work[]::new);

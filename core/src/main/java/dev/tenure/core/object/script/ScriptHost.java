@@ -27,6 +27,9 @@ public interface ScriptHost {
     /** Reports that the commit with this {@code releaseSequence} has passed the output gate. */
     void reportReleased(long releaseSequence);
 
+    /** Reports the size of the object's state, of which the instance holds a copy. */
+    default void reportStateSize(long storageBytes, int entryCount) {}
+
     /** Ends the instance, after which its listener is not called. */
     void discard();
   }

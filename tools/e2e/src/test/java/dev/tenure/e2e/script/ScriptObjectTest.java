@@ -204,6 +204,19 @@ class ScriptObjectTest {
   }
 
   @Test
+  void quarantinesAnObjectThatLoopsAfterAwaitingADigest() {
+    ObjectId objectId = toId("digest");
+    // A socket keeps the object at its owner.
+    try (ObjectConnection guilty = client.connect(objectId)) {
+      guilty.query(new byte[0]).join();
+
+      cluster.sendRequest("POST", objectId, "/", "loop", "x-digest", "true");
+
+      assertThat(cluster.sendRequest("POST", objectId, "/", "read").body()).contains("quarantined");
+    }
+  }
+
+  @Test
   void quarantinesAnObjectThatLeaksSlowlyAndKeepsItsWorker() {
     try (ObjectConnection guilty = client.connect(toId("leak"))) {
       guilty.query(new byte[0]).join();
