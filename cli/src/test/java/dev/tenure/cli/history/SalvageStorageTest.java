@@ -95,14 +95,7 @@ class SalvageStorageTest extends BackupFixtureTest {
   @ValueSource(booleans = {false, true})
   void listsAWriteThatAnEarlierReleaseMayHaveImportedAsUnknown(boolean isHistoryCut)
       throws IOException {
-    String line = "{\"position\":\"1.2\"," + createLine("large", "new").substring(1);
-    checkSuccess(
-        run("import", Files.writeString(directory.resolve("large.jsonl"), line).toString()));
-    Head head = cluster.readHead(LARGE_KEY).head();
-    var position = new Position(head.epoch() + 1, head.getLastPosition().sequence() + 1);
-    List<Operation> removal = List.of(new Operation.SystemDelete(ImportedEpochs.KEY));
-    appendRecords(cluster, LARGE, List.of(new WriteRecord(position, 1, "user", 1, removal)));
-
+    importWithoutEpochs();
     if (isHistoryCut) {
       checkSuccess(run("collect", "--retention", "1ms"));
       assertThat(cluster.readHead(LARGE_KEY).head().manifest().startsAtImport()).isFalse();
@@ -118,15 +111,41 @@ class SalvageStorageTest extends BackupFixtureTest {
     assertThat(result.errorOutput()).contains("does not say whether it has the UNKNOWN writes");
   }
 
+  /** A recovery from an older backup leaves such a write, if the name was used again meanwhile. */
+  @Test
+  void keepsAWriteOfAnEpochAfterTheStartOfTheEpochTable() throws IOException {
+    importWithoutEpochs();
+    storeWritesOfEpoch(cluster.readHead(LARGE_KEY).head().epoch() + 2, 1);
+
+    Result result = run("salvage");
+
+    assertThat(result.output()).startsWith("KEPT");
+    assertThat(result.exitCode()).isZero();
+  }
+
+  private void importWithoutEpochs() throws IOException {
+    String line = "{\"position\":\"1.2\"," + createLine("large", "new").substring(1);
+    checkSuccess(
+        run("import", Files.writeString(directory.resolve("large.jsonl"), line).toString()));
+    Head head = cluster.readHead(LARGE_KEY).head();
+    var position = new Position(head.epoch() + 1, head.getLastPosition().sequence() + 1);
+    List<Operation> removal = List.of(new Operation.SystemDelete(ImportedEpochs.KEY));
+    appendRecords(cluster, LARGE, List.of(new WriteRecord(position, 1, "user", 1, removal)));
+  }
+
   private static Bucket.Page truncatePage(Bucket.Page page) {
     return new Bucket.Page(page.entries().stream().limit(1).toList(), page.entries().size() > 1);
   }
 
   private void storeWrites(long... sequences) {
+    storeWritesOfEpoch(1, sequences);
+  }
+
+  private void storeWritesOfEpoch(long epoch, long... sequences) {
     List<byte[]> records =
         LongStream.of(sequences)
             .mapToObj(
-                sequence -> new WriteRecord(new Position(1, sequence), 1, "user", 1, List.of()))
+                sequence -> new WriteRecord(new Position(epoch, sequence), 1, "user", 1, List.of()))
             .map(WriteRecord::encode)
             .toList();
     cluster.runOperation(

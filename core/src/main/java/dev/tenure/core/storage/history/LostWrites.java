@@ -83,16 +83,22 @@ public record LostWrites(List<WriteRecord> records, Map<Long, Fork> forksByEpoch
     return SalvageMarks.isPossiblyImported(state, record, fork.importedSequence);
   }
 
-  /** An import continues the exported sequence, so its history and epoch table start after it. */
-  private static long findImportedSequence(Manifest manifest) {
+  /**
+   * An import continues the exported sequence, so its history and epoch table start after it. A
+   * history that was cut starts in the same way. No export has an epoch that follows its import's.
+   */
+  private static long findImportedSequence(Manifest manifest, long lostEpoch) {
     return manifest.epochs().firstPositions().stream()
+        .limit(1)
+        .filter(first -> lostEpoch <= first.epoch())
         .mapToLong(first -> Math.min(first.sequence() - 1, manifest.getStart().sequence()))
         .findFirst()
         .orElse(0);
   }
 
   private void addEpoch(Manifest manifest, List<WriteRecord> salvaged, Position surviving) {
-    long importedSequence = surviving.sequence() == 0 ? findImportedSequence(manifest) : 0;
+    long epoch = salvaged.getFirst().position().epoch();
+    long importedSequence = surviving.sequence() == 0 ? findImportedSequence(manifest, epoch) : 0;
     for (WriteRecord record : salvaged) {
       Position position = record.position();
       if (SalvageStore.WRITE_ORDER.compare(position, surviving) > 0) {
