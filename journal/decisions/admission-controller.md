@@ -17,6 +17,7 @@ Three kinds of work were also done although nobody could use the result:
 | `AdmissionWindow` | One for each `tenure.v1` socket, plain socket and busy HTTP object. The rule is that of `journal/overload.md`. |
 | Enforcement | A socket beyond its window is not read. |
 | Deadlines | A check starts within 5 s or not at all, and then has its whole timeout. An HTTP request behind over 64 others starts within half of its timeout. |
+| Handshakes | A TLS handshake does not start for a client that has closed its side. Its effect on a reconnecting crowd was not measured. |
 | Hedges | The owner sends the first socket its answers and a Pong, and the hedge its Ready 300 ms later. |
 
 A client that ignored its window used to get Retry. The gateway therefore tracked three generations of the window, to know which one the client had received, and cut the window at each

@@ -41,5 +41,7 @@ sleeps, polls and clocks 10%. With TLS, the cipher and its engine add 12%, and t
 I took the first option above after all, because it needs no second transport. `ChunkReceiver` registers in place of the channel, reads up to 2 KiB into the shard's buffer, decrypts it there, and leaves
 longer input, the end of input and errors to Netty. A socket that keeps up no longer reports its sends to its connection, and a cursor passes six objects fewer.
 
+- **A failure that was not this change's.** One TLS run of the memory stress test had truncated downloads, at a load average of 100. A third of every crowd that completes a handshake was disconnected, also of those
+  that only speak HTTP and so never reach this code, and a control without the change also lost downloads. The same seed passed with both changes, at a load average of 60 to 110.
 - **What failed.** After a corrupt record, the engine returned OK and asked for a wrap, and neither a flush nor another unwrap raised its error. The receiver now closes the connection itself.
 - **Not built: fewer packets at the same delay.** Two thirds of the Changes go to rooms of 24 to 48, which have one drawer on average. Only a hold of over 33 ms joins two writes of one drawer.
