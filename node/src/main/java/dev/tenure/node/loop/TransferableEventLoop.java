@@ -29,7 +29,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class TransferableEventLoop extends AbstractScheduledEventExecutor implements IoEventLoop {
 
-  private static final int MAX_TASKS_PER_POLL = 4096;
+  private static final int MAX_TASKS_PER_BATCH = 4096;
+
+  /** A crowd's upgrades and lookups are tasks, and must not keep the open sockets waiting. */
+  private static final long MAX_TASK_NANOS_PER_POLL = TimeUnit.MILLISECONDS.toNanos(5);
+
 
   private static final IoHandlerContext NON_BLOCKING =
       new IoHandlerContext() {
@@ -56,6 +60,9 @@ final class TransferableEventLoop extends AbstractScheduledEventExecutor impleme
   private final Runnable wakeUp;
   private volatile @Nullable Thread owner;
   private volatile boolean shuttingDown;
+
+  /** The tasks that have run of a batch that the next poll continues, or 0. */
+  private int batchTaskCount;
 
   /** {@code wakeUp} follows each queued task. */
   TransferableEventLoop(Runnable wakeUp) {
@@ -86,26 +93,38 @@ final class TransferableEventLoop extends AbstractScheduledEventExecutor impleme
   /** Runs socket events, queued tasks and due timers, in that order. Returns the event count. */
   int runEvents(boolean readsSockets) {
     int eventCount = readsSockets ? ioHandler.run(NON_BLOCKING) : 0;
-    runQueuedTasks();
+ runQueuedTasks(MAX_TASK_NANOS_PER_POLL);
     long nowNanos = ticker().nanoTime();
-    for (Runnable timer; (timer = pollScheduledTask(nowNanos)) != null; ) {
+    // A timeout must not overtake the answer that is queued.
+    for (Runnable timer; !isInsideBatch() && (timer = pollScheduledTask(nowNanos)) != null; ) {
       timer.run();
     }
     return eventCount;
   }
 
-  private void runQueuedTasks() {
-    Runnable task;
-    for (int count = 0; count < MAX_TASKS_PER_POLL && (task = tasks.poll()) != null; count++) {
+  /** Whether the last poll has left tasks for lack of time. */
+  boolean isInsideBatch() {
+    return batchTaskCount > 0;
+  }
+
+  private void runQueuedTasks(long maxNanos) {
+    long startNanos = System.nanoTime();
+    for (Runnable task; batchTaskCount < MAX_TASKS_PER_BATCH && (task = tasks.poll()) != null; ) {
       task.run();
+      batchTaskCount++;
+      if (System.nanoTime() - startNanos > maxNanos && hasTasks()) {
+        return;
+      }
     }
+    batchTaskCount = 0;
   }
 
   /** Closes every channel and the selector. */
   void terminate() {
     try {
       ioHandler.prepareToDestroy();
-      runQueuedTasks();
+ batchTaskCount = 0;
+ runQueuedTasks(Long.MAX_VALUE);
       ioHandler.destroy();
     } finally {
       termination.setSuccess(true);

@@ -2,6 +2,7 @@ package dev.tenure.node.loop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.TimeUnit;
 import dev.tenure.core.port.Turn;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -49,6 +50,24 @@ class CoreLoopTest {
   @AfterEach
   void closeLoop() {
     loop.close();
+  }
+
+  @Test
+  void flushesBetweenSlowTasksAndRunsTimersAfterThem() {
+    var events = new ArrayList<String>();
+    var timerEvents = new CompletableFuture<List<String>>();
+    loop.execute(
+        () -> {
+          loop.schedule(1, () -> timerEvents.complete(List.copyOf(events)));
+          loop.execute(() -> events.add("last task"));
+          loop.deferFlush(() -> events.add("flush"));
+          long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(10);
+          while (System.nanoTime() < endNanos) {
+            Thread.onSpinWait();
+          }
+        });
+
+    assertThat(timerEvents.join()).containsExactly("flush", "last task");
   }
 
   @Test
