@@ -38,3 +38,18 @@ Access checks keep their own queue, because the threads of a type serve all shar
 | Newest access check first | A hedge would overtake the socket that it is to replace. |
 | Holding Ready for 2 s behind a silent gateway | Built first. It keeps the connection through a stall of 2 s, but the clients of a paused gateway then recover in over 2 s instead of 0.4. Ready is now held only if the gateway has sent within 300 ms. |
 | Turning every hedge into a move, which keeps the connection | Messages on the silent socket may be lost, and the application must learn that. |
+
+## Three cold nodes on one CPU
+
+`SaturatedNodesTest` opens 16,800 sockets to three new JVMs that share a CPU. A loop there gets 6 to 9% of it, and the compilers a third. All runs were on a machine with a load average near 100.
+
+| Build | First disconnect of an idle viewer |
+|---|---|
+| The controller, and a longer pause after a read of many sockets | After 67 s of the test: 10 s of silence |
+| Sockets are also polled after 5 ms of queued tasks | After 89 s: the node withdrew, because its peers' frames were late |
+| Timers also wait for the rest of those tasks | None in 3 minutes |
+
+I expected the writes to be the load. It was the crowd's upgrades and lookups, which a loop ran 4,096 at a time between two polls. The second row is probably my own error:
+timeouts overtook the answers that were still queued. The longer pause after a read was derived from the ratio of reads to answers, and has no measurement of its own.
+
+With six shared CPUs and 30,000 writes/s offered for a minute without shedding, all were confirmed, and no socket disconnected during the load; seven did while they opened. The p99 of a second fell from 5 s to about 0.35 s within 16 s.

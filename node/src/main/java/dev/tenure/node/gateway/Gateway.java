@@ -134,7 +134,9 @@ public final class Gateway implements AutoCloseable {
   private void acceptConnection(Channel channel) {
     bufferGuard.addSocket(channel);
     if (certificate != null) {
-      channel.pipeline().addLast(new AbandonedHandshakeFilter(), certificate.createHandler(channel.alloc()));
+      channel
+          .pipeline()
+          .addLast(new AbandonedHandshakeFilter(), certificate.createHandler(channel.alloc()));
     }
     IoWorker worker = Objects.requireNonNull(workers.get(channel.eventLoop()));
     HttpHandler.install(new ClientConnection(context, worker, channel));

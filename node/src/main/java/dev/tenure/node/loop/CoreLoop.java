@@ -64,7 +64,6 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
   private @Nullable Thread owner;
 
   private long iterationTotal;
- 
 
   /**
    * The counters of the loop.
@@ -210,11 +209,12 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
   /** Returns false if a turn has kept the thread. */
   private boolean runPhases(boolean readsSockets) {
     long startNanos = System.nanoTime();
-    boolean hasBacklog = turnRunner.hasTurns() || !flushTasks.isEmpty() || eventLoop.isInsideBatch();
+    boolean hasBacklog =
+        turnRunner.hasTurns() || !flushTasks.isEmpty() || eventLoop.isInsideBatch();
     boolean isReading = readsSockets && readPacer.isReadDue(hasBacklog, startNanos);
     int socketCount = eventLoop.runEvents(isReading);
     long inputEndNanos = System.nanoTime();
- 
+
     if (isReading) {
       readPacer.recordRead(startNanos, inputEndNanos, socketCount);
     }

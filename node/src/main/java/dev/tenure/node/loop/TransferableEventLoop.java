@@ -34,7 +34,6 @@ final class TransferableEventLoop extends AbstractScheduledEventExecutor impleme
   /** A crowd's upgrades and lookups are tasks, and must not keep the open sockets waiting. */
   private static final long MAX_TASK_NANOS_PER_POLL = TimeUnit.MILLISECONDS.toNanos(5);
 
-
   private static final IoHandlerContext NON_BLOCKING =
       new IoHandlerContext() {
         @Override
@@ -93,7 +92,7 @@ final class TransferableEventLoop extends AbstractScheduledEventExecutor impleme
   /** Runs socket events, queued tasks and due timers, in that order. Returns the event count. */
   int runEvents(boolean readsSockets) {
     int eventCount = readsSockets ? ioHandler.run(NON_BLOCKING) : 0;
- runQueuedTasks(MAX_TASK_NANOS_PER_POLL);
+    runQueuedTasks(MAX_TASK_NANOS_PER_POLL);
     long nowNanos = ticker().nanoTime();
     // A timeout must not overtake the answer that is queued.
     for (Runnable timer; !isInsideBatch() && (timer = pollScheduledTask(nowNanos)) != null; ) {
@@ -123,8 +122,8 @@ final class TransferableEventLoop extends AbstractScheduledEventExecutor impleme
   void terminate() {
     try {
       ioHandler.prepareToDestroy();
- batchTaskCount = 0;
- runQueuedTasks(Long.MAX_VALUE);
+      batchTaskCount = 0;
+      runQueuedTasks(Long.MAX_VALUE);
       ioHandler.destroy();
     } finally {
       termination.setSuccess(true);
