@@ -93,7 +93,13 @@ export class Connector {
       this.#backoffDoublings = 0;
     }
     this.stop();
-    this.#scheduleAttempt(error.retryAfterMillis + this.#drawBackoffMillis());
+    const backoffMillis = this.#drawBackoffMillis();
+    // A client with a pending request precedes the others in its first round.
+    const isUrgent =
+      this.#backoffDoublings <= 1 &&
+      error.retryAfterMillis <= 1 &&
+      this.#listener.hasPendingRequests();
+    this.#scheduleAttempt(isUrgent ? 0 : error.retryAfterMillis + backoffMillis);
     this.#listener.onDisconnect(error);
   }
 

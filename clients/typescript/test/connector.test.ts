@@ -62,6 +62,29 @@ test('tries the URLs by descending score, and starts each round with the first',
   expect(ranks).toEqual([0, 1, 2, 0, 3, 4, 0, 5, 1]);
 });
 
+test('draws no delay for the first reconnection with a pending write', async () => {
+  const { server, client } = await startClient({ maxReconnectDelayMillis: 5000 });
+  const first = await welcomeClient(server);
+  const answer = client.send('a');
+  await waitUntil(() => first.sends.length === 1);
+  const random = vi.spyOn(Math, 'random').mockReturnValue(0.5);
+  const timers = vi.spyOn(globalThis, 'setTimeout');
+  onTestFinished(() => {
+    random.mockRestore();
+    timers.mockRestore();
+  });
+  let delayMillis: number | undefined;
+  client.on('status', ({ error }) => {
+    delayMillis = error === undefined ? delayMillis : timers.mock.lastCall?.[1];
+  });
+
+  first.socket.terminate();
+  await confirmFirstWrite(await welcomeClient(server));
+
+  await answer;
+  expect(delayMillis).toBe(0);
+});
+
 test('sends no frame before a large Hello', async () => {
   const { server } = await startClient({ token: 't'.repeat(8192) });
 

@@ -484,7 +484,8 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
   }
 
   /**
-   * The backoff applies between rounds, so a few dead nodes add little delay. Hedges skip the
+   * The backoff applies between rounds, so a few dead nodes add little delay. A session with a
+   * pending call has none in its first round, and so precedes the others. Hedges skip the
    * silent node, and with it some rounds' starts, so theirs grows with every attempt.
    */
   private void scheduleAttempt(long minimumDelayMillis) {
@@ -492,7 +493,13 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
         primary != null ? hedgeCount - 1 : nodeSelector.isAtRoundStart() ? backoffDoublings++ : 0;
     long backoffMillis =
         Math.min(MAX_BACKOFF_MILLIS, FIRST_BACKOFF_MILLIS << Math.clamp(doublings, 0, 16));
-    long delayMillis = minimumDelayMillis + environment.getRandom().nextLong(backoffMillis);
+    boolean isUrgent =
+        primary == null
+            && backoffDoublings <= 1
+            && minimumDelayMillis == 0
+            && session.getPendingCallCount() > 0;
+    long delayMillis =
+        isUrgent ? 0 : minimumDelayMillis + environment.getRandom().nextLong(backoffMillis);
     nextAttempt = eventLoop.schedule(this::openSocket, delayMillis, TimeUnit.MILLISECONDS);
   }
 }

@@ -34,6 +34,23 @@ final class HedgeBackoffTest {
   }
 
   @Test
+  void triesEachNodeOnceWithoutABackoff() {
+    connectToNode(0);
+    var triedUris = new ArrayList<URI>();
+
+    for (int attempt = 0; attempt < 20 && !openLinks.isEmpty(); attempt++) {
+      openLinks.getFirst().fail();
+      loop.runPendingTasks();
+      loop.runPendingTasks();
+      openLinks.forEach(link -> triedUris.add(link.getUri()));
+    }
+
+    // A later backoff may be drawn as 0.
+    assertThat(triedUris).hasSizeBetween(3, 9);
+    assertThat(triedUris.subList(0, 3)).doesNotHaveDuplicates();
+  }
+
+  @Test
   void waitsForHalfTheTimeoutWhileTheNodeIsOverloaded() {
     connectToNode(0);
     openLinks.getFirst().receiveFrame(new ServerFrame.Window(100, 100));
