@@ -44,18 +44,47 @@ The price is that a node has the simulation on its class path, and that each por
 those later would discard compiled code under load. Not possible with ZGC in JDK 25: an AOT cache with linked call sites and profiles
 ([start-up time](../startup-time.md)). Not built: compiling lambdas and switches to plain classes, which needs another compiler in the build.
 
-**Earlier hedges for the three writes of a recovery,** after 50 ms instead of 120. Computed from the latency profile, and not timed alone: 7 ms less for
-each on average, and about 45 ms at the 95th percentile. It costs about one request a failover.
+**Earlier hedges for the three writes of a recovery,** after 50 ms instead of 120. In 300 simulated kills with heirs, the slowest write's median stayed at 208 ms, and
+its 95th percentile fell from 309 to 279. That is less than I had computed. Hedging reads after 40 ms instead of 80 gained nothing (204 and 289), and was dropped.
+
+**No backoff for a client that waits.** A client tries its preferred node first, which is the dead one, and then the next, each after a random delay: up to 50 ms
+together in Java, and 100 in TypeScript. With a pending call, the first round now has none. It was not timed.
 
 **The Java client's hedges.** After a silent failure, 16 of a client's sessions tried another node, and the others only once one of those had a new owner.
 They thus waited for two failovers in series. The bound is now 256, above the 161 sessions that were writing. Found by reading.
+
+## Result
+
+One kill of each on the idle machine, with the load above and without heirs. The last two have the new S3 client, the hedges and the order for the peer port.
+None has the order for the client port or the reconnection without backoff. The three writes' random latencies differ by more than some of the gains.
+
+| | Before | Without the rehearsal | With it |
+|---|---|---|---|
+| The revocation is sent, ms after the kill | 69 | 25 | 15 |
+| The log is closed | 279 | 291 | 143 |
+| The last tail is decoded | 399 | 391 | 258 |
+| Slowest write, ms | 706 | 727 | 593 |
+| Other owners' p99 over 5 s, ms | 44 | 29 | 19 |
+| CPU of the JIT's C2 in the stall, s | 3.0 | 2.3 | 1.8 |
+| CPU of the S3 client's main threads, s | 1.2 | 0.3 | 0.3 |
+
+The rehearsal took 1.4 to 1.5 s of CPU. Its effect on the steady state, on readiness and on a restart of all nodes was not measured.
+
+In the simulation, which has no CPU time, 150 writing boards stall for these times: the slowest write's median and 95th percentile over 40 kills, in ms.
+
+| | S3's latencies | And 30% spurious conflicts |
+|---|---|---|
+| Each board is claimed first | 434, 528 | 820, 1,784 |
+| The survivors are heirs | 216, 269 | 239, 433 |
+
+So no saving of CPU reaches 0.4 s without heirs.
 
 ## Not changed
 
 - **The timeout for silence.** 0.75 s outlasts two retransmissions by TCP, and a node that stops for longer cannot be told from a dead one. On starved
   machines it rises to 3 s, which is why [a zone took 2.6 s](nine-machines.md); without that rise, live nodes were revoked.
 - **The second read of the witness.** It runs beside the claim's write, and an heir makes neither.
-- **Prefetching heads from the log.** The last head was read when the log closed, before the faster detection.
-- **Standby states.** The median state was loaded 43 ms after its tail.
+- **Prefetching heads from the log.** It is the next step once heirs run: with the rehearsal, the last head came 100 ms after the close, because its socket came late.
+- **Standby states.** The median state was loaded 26 to 43 ms after its tail. Decoding and replay still take 1.3 s of CPU for a log of 45 s, and a longer one was not traced.
 
 **Wrong guess.** On the busy machine, 0.5 s passed between a board's start and its confirmation, and reattaching looked expensive. On the idle one it was 13 to 19 ms.

@@ -485,8 +485,8 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
 
   /**
    * The backoff applies between rounds, so a few dead nodes add little delay. A session with a
-   * pending call has none in its first round, and so precedes the others. Hedges skip the
-   * silent node, and with it some rounds' starts, so theirs grows with every attempt.
+   * pending call has none in its first round, and so precedes the others. Hedges skip the silent
+   * node, and with it some rounds' starts, so theirs grows with every attempt.
    */
   private void scheduleAttempt(long minimumDelayMillis) {
     int doublings =
