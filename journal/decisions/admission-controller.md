@@ -47,7 +47,9 @@ Access checks keep their own queue, because the threads of a type serve all shar
 |---|---|
 | The controller, and a longer pause after a read of many sockets | After 67 s of the test: 10 s of silence |
 | Sockets are also polled after 5 ms of queued tasks | After 89 s: the node withdrew, because its peers' frames were late |
-| Timers also wait for the rest of those tasks | None in 3 minutes |
+| Timers also wait for the rest of those tasks | None in 3 minutes, in three runs of three |
+
+In two of those runs, four of the generator's own sockets still timed out, and it had not finished opening them, so the test shows a crowd and not an overload by writes.
 
 I expected the writes to be the load. It was the crowd's upgrades and lookups, which a loop ran 4,096 at a time between two polls. The second row is probably my own error:
 timeouts overtook the answers that were still queued. The longer pause after a read was derived from the ratio of reads to answers, and has no measurement of its own.
