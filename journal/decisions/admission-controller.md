@@ -55,3 +55,20 @@ I expected the writes to be the load. It was the crowd's upgrades and lookups, w
 timeouts overtook the answers that were still queued. The longer pause after a read was derived from the ratio of reads to answers, and has no measurement of its own.
 
 With six shared CPUs and 30,000 writes/s offered for a minute without shedding, all were confirmed, and no socket disconnected during the load; seven did while they opened. The p99 of a second fell from 5 s to about 0.35 s within 16 s.
+
+## A surge on a quiet machine
+
+`bin/benchmark overload --surge-factor 8 --surge-duration 30s --warm-up 25s --duration 47s` offers 60,000 writes/s to three nodes on three CPUs, about three times what they serve at 150 µs a write.
+This is one run, with the controller and before the bound on queued tasks. No earlier build ran beside it.
+
+| | |
+|---|---|
+| Confirmed in the surge | About 41,000/s; the clients shed the rest. A write cost 96 µs and 0.62 packets over the whole run. |
+| Admitted writes, in every second second | p50 mostly 117 to 155 ms; p99 0.35 to 1 s, and 2.3 to 3.8 s in four of 15 samples |
+| Faults | No wrong answer, Retry or revocation. Nine sockets changed their node before their first Welcome, and no open one disconnected. |
+| After the surge | p99 135 ms after 1 s, 45 ms after 9 s and 10 ms after 11 s, against 8 ms before |
+
+The goals of a p99 of 300 ms and a recovery in 5 s are missed. Light users were not timed apart from those who draw. Users see other people's changes every 200 ms, and cursors every 800 ms.
+The interval takes 7 s to fade, which is probably most of the recovery. The episodes of seconds were not traced.
+
+Beside it ran three nodes on one CPU, which the crowd left silent for 10 s over 1,000 times. That is the first row of the table above.

@@ -45,3 +45,7 @@ longer input, the end of input and errors to Netty. A socket that keeps up no lo
   that only speak HTTP and so never reach this code, and a control without the change also lost downloads. The same seed passed with both changes, at a load average of 60 to 110.
 - **What failed.** After a corrupt record, the engine returned OK and asked for a wrap, and neither a flush nor another unwrap raised its error. The receiver now closes the connection itself.
 - **Not built: fewer packets at the same delay.** Two thirds of the Changes go to rooms of 24 to 48, which have one drawer on average. Only a hold of over 33 ms joins two writes of one drawer.
+
+Neither change was timed against its parent, and the one later profile was lost to the machine's load. The evidence is the profiles above, and that a small read and a send no longer pass the pipeline.
+Builds that include them took 167 and 174 µs a write at 75,000/s with CPUs of their own, against 150 to 167 before. Both runs had other changes and a disturbed host, so they show neither a gain nor a loss.
+At 150,000/s they took 92 to 111 µs, but only with the frames of an overload and a p99 of seconds.
