@@ -10,6 +10,8 @@ spec:
   replicas: 3
   # After a mass restart, a recovery needs the other pods' disks, so none may wait for another.
   podManagementPolicy: Parallel
+  # One pod at a time. With OnDelete, `tenure restart` takes a zone at a time; see docs/operations.md#upgrade.
+  updateStrategy: { type: RollingUpdate }
   selector:
     matchLabels: { app: tenure }
   template:

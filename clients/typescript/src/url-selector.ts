@@ -61,7 +61,7 @@ export class UrlSelector {
     return this.#urls
       .slice(0, isLeaving ? undefined : this.#urls.indexOf(currentUrl))
       .filter((url) => url !== currentUrl)
-      .slice(0, MAX_ROUND_SIZE)
+      .slice(0, isLeaving ? undefined : MAX_ROUND_SIZE)
       .map((url) => ({ url, attemptNumber: 0 }));
   }
 

@@ -137,7 +137,7 @@ test('reconnects if the new socket is lost after the old one was replaced', asyn
 });
 
 test('moves only to a preferred URL, unless its node is leaving', () => {
-  const urls = [0, 1, 2].map((index) => `http://127.0.0.1:700${index}`);
+  const urls = [0, 1, 2, 3, 4].map((index) => `http://127.0.0.1:700${index}`);
   const selector = new UrlSelector({ urls, urlOrder: 'listed', type: 'board', name: 'a' });
   const [first, second] = [selector.selectNextUrl(), selector.selectNextUrl()];
   const listPorts = (current: URL, isLeaving: boolean) =>
@@ -145,7 +145,7 @@ test('moves only to a preferred URL, unless its node is leaving', () => {
 
   expect(listPorts(first, false)).toEqual([]);
   expect(listPorts(second, false)).toEqual(['7000']);
-  expect(listPorts(second, true)).toEqual(['7000', '7002']);
+  expect(listPorts(second, true)).toEqual(['7000', '7002', '7003', '7004']);
 });
 
 test('removes only the participants that a new owner does not announce in time', () => {

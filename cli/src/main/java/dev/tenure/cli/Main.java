@@ -5,6 +5,7 @@ import dev.tenure.cli.admin.DrainCommand;
 import dev.tenure.cli.admin.EnableFormatCommand;
 import dev.tenure.cli.admin.ForgetNodeCommand;
 import dev.tenure.cli.admin.GiveUpDiskCommand;
+import dev.tenure.cli.admin.RestartCommand;
 import dev.tenure.cli.admin.StatusCommand;
 import dev.tenure.cli.admin.WaitCommand;
 import dev.tenure.cli.backup.BackupCommand;
@@ -80,6 +81,7 @@ public final class Main {
           DeployCommand.class,
           DrainCommand.class,
           WaitCommand.class,
+          RestartCommand.class,
           GiveUpDiskCommand.class,
           ForgetNodeCommand.class,
           EnableFormatCommand.class,

@@ -124,7 +124,7 @@ public final class WaitCommand implements Callable<Integer> {
                 .formatted(String.join(", ", spread.unspreadLogOwners())));
   }
 
-  private static Result checkShares(JsonNode node) {
+  static Result checkShares(JsonNode node) {
     String name = node.path("name").asString("The node");
     if (!node.path("ready").asBoolean(false)) {
       return new Result(false, name + " is not ready: " + node.path("readiness").asString(""));

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param problems a sentence for each; empty if the fleet is healthy
  */
 public record FleetHealth(List<NodeHealth> nodes, List<String> problems) {
-  static final String READY = "ready";
+  public static final String READY = "ready";
 
   /**
    * One node.

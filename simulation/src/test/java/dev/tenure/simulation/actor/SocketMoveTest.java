@@ -4,6 +4,8 @@ import static dev.tenure.simulation.actor.ObjectFleet.toBytes;
 import static dev.tenure.simulation.actor.ObjectFleet.toText;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Set;
+import java.util.HashSet;
 import dev.tenure.api.Connection;
 import dev.tenure.api.ObjectContext;
 import dev.tenure.api.ObjectId;
@@ -119,6 +121,67 @@ class SocketMoveTest {
     assertThat(listOwners()).isEqualTo(firstOwners);
     assertThat(objects.getEventCount("object_handed_over")).isEqualTo(2 * OBJECT_COUNT);
     checkUndisrupted();
+  }
+
+  /** {@code -Dtenure.simulation.nodeCount=60} runs it with a large fleet. */
+  @Test
+  void restartsAZoneAtATimeWithoutAMoveBetweenItsNodes() {
+    int nodeCount = Integer.getInteger("tenure.simulation.nodeCount", 15);
+    int objectCount = 30 * nodeCount;
+    for (int index = 3; index < nodeCount; index++) {
+      objects.fleet.addNode("zone-" + index % 3);
+    }
+    waitForShares();
+    objects.fleet.getNodes().forEach(node -> node.setCrowdedSocketShare(0));
+    objects.fleet.getNodes().forEach(node -> node.getBucketFaults().hasS3Latency = true);
+    IntStream.range(0, objectCount).forEach(index -> users.add(new User(getId(index), index % 3 == 0 ? Entry.HASHING_BALANCER : Entry.URL_LIST)));
+    objects.runFor(Duration.ofSeconds(5));
+
+    for (int zoneIndex = 0; zoneIndex < 3; zoneIndex++) {
+      restartZone(zoneIndex);
+    }
+
+    checkUndisrupted();
+  }
+
+  private Set<String> listResidents(List<SimulatedNode> nodes) {
+    var residents = new HashSet<String>();
+    for (SimulatedNode node : nodes.stream().filter(SimulatedNode::isRunning).toList()) {
+      users.stream()
+          .map(user -> user.objectId)
+          .filter(id -> node.getCore().getShard(id).getObjectHost().findResident(id) != null)
+          .forEach(id -> residents.add(id + " at " + node));
+    }
+    return residents;
+  }
+
+  private void restartZone(int zoneIndex) {
+    List<SimulatedNode> zone =
+        objects.fleet.getNodes().stream().filter(node -> node.getIndex() % 3 == zoneIndex).toList();
+    Set<String> initialResidents = listResidents(zone);
+    long initialMoveCount = objects.getEventCount("object_handed_over");
+    long startNanos = objects.world.getNowNanos();
+
+    zone.forEach(node -> node.shutDown(() -> {}));
+    while (zone.stream().anyMatch(SimulatedNode::isRunning)) {
+      assertThat(objects.world.getNowNanos() - startNanos).isLessThan(Duration.ofMinutes(2).toNanos());
+      objects.runFor(Duration.ofMillis(20));
+      assertThat(listResidents(zone)).allMatch(initialResidents::contains);
+    }
+    long drainMoveCount = objects.getEventCount("object_handed_over") - initialMoveCount;
+    long stopNanos = objects.world.getNowNanos();
+    zone.forEach(SimulatedNode::start);
+    waitForShares();
+
+    System.out.printf(
+        "zone-%d: objects=%d, drainMoves=%d, allMoves=%d, drainMillis=%d, fillMillis=%d%n",
+        zoneIndex,
+        initialResidents.size(),
+        drainMoveCount,
+        objects.getEventCount("object_handed_over") - initialMoveCount,
+        (stopNanos - startNanos) / 1_000_000,
+        (objects.world.getNowNanos() - stopNanos) / 1_000_000);
+    assertThat(disruptions).isEmpty();
   }
 
   @ParameterizedTest

@@ -78,7 +78,8 @@ final class NodeSelector {
         .map(url -> ObjectUris.buildWebSocketUri(url, ""))
         .takeWhile(url -> isLeaving || !url.equals(currentUrl))
         .filter(url -> !url.equals(currentUrl))
-        .limit(MAX_DESTINATION_COUNT)
+        // The other nodes of the zone may be leaving too.
+        .limit(isLeaving ? urls.size() : MAX_DESTINATION_COUNT)
         .map(url -> new Destination(url, 0))
         .toList();
   }
