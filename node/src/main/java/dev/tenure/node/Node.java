@@ -111,6 +111,7 @@ public final class Node implements AdminBackend {
     } catch (IOException e) {
       throw new OperatorException(String.valueOf(e.getMessage()), e);
     }
+    updateTracedVersion();
     peerAddress =
         config.getAdvertisedAddress(adapters.network().listen(config.getPeerListen().resolve()));
   }
@@ -305,8 +306,16 @@ public final class Node implements AdminBackend {
       throw new OperatorException("a Java application is deployed by a restart");
     }
     script.deploy();
+    updateTracedVersion();
     LOG.info("Deployed: applicationVersion={}", getApplicationVersion());
     return new DeployResult(config.getName(), getApplicationVersion());
+  }
+
+  private void updateTracedVersion() {
+    NodeTracer tracer = adapters.metrics().getTracer();
+    if (tracer != null) {
+      tracer.setApplicationVersion(getApplicationVersion());
+    }
   }
 
   private String getApplicationVersion() {

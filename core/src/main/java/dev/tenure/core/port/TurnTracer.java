@@ -28,6 +28,13 @@ public interface TurnTracer {
   /** Draws whether work without a parent starts a trace. */
   boolean drawSample();
 
+  /**
+   * Exports work outside a turn as a trace of its own, if {@link #drawSample} selects it.
+   *
+   * @param operation such as {@code activation}
+   */
+  void sampleOperation(String operation, ObjectId objectId, long durationNanos);
+
   /** Exports a turn whose output left at {@code releaseNanos}. It does not block. */
   void exportTurn(Sample sample, long releaseNanos);
 }

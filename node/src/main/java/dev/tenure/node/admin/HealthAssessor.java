@@ -10,7 +10,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -18,6 +22,7 @@ import tools.jackson.databind.JsonNode;
 final class HealthAssessor {
   private static final String WITHDRAWN = "withdrawn";
   private static final int MAX_NAMED_NODE_COUNT = 5;
+  private static final int MAX_NAMED_OBJECT_COUNT = 10;
 
   private final BucketStatus bucket;
   private final List<JsonNode> statuses;
@@ -190,10 +195,38 @@ final class HealthAssessor {
     nodeNamesByProblem.computeIfAbsent(problem, _ -> new ArrayList<>()).add(nodeName);
   }
 
+  private List<String> describeSchemaRefusals() {
+    var objectsByVersion = new TreeMap<Integer, Set<String>>();
+    for (JsonNode status : statuses) {
+      for (JsonNode refusal : status.at("/core/objects/schemaRefusals")) {
+        objectsByVersion
+            .computeIfAbsent(refusal.path("schemaVersion").asInt(0), _ -> new TreeSet<>())
+            .add(refusal.path("object").asString(""));
+      }
+    }
+    return objectsByVersion.entrySet().stream()
+        .map(
+            entry ->
+                "Refused in the last minute, because no node ran schema version %d; deploy that code again: %s"
+                    .formatted(
+                        entry.getKey(),
+                        entry.getValue().stream()
+                            .limit(MAX_NAMED_OBJECT_COUNT)
+                            .collect(
+                                Collectors.joining(
+                                    ", ",
+                                    "",
+                                    entry.getValue().size() > MAX_NAMED_OBJECT_COUNT
+                                        ? " and more"
+                                        : ""))))
+        .toList();
+  }
+
   private List<String> listProblems() {
     var problems = new ArrayList<String>();
     OutageSummary.describeOutage(statuses).ifPresent(problems::add);
     bucket.errors().forEach(error -> problems.add("This report is incomplete: " + error));
+    problems.addAll(describeSchemaRefusals());
     ReportedLosses reports = bucket.reports();
     reports.damagedObjects().forEach(each -> problems.add(each.object() + ": " + each.message()));
     if (reports.uncheckedCount() > 0) {

@@ -15,6 +15,9 @@ import dev.tenure.node.transport.LoopTransport;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -29,10 +32,15 @@ final class StatusGauges {
   private static final double MILLIS_PER_SECOND = 1000;
 
   private final MeterRegistry registry;
+  private final MultiGauge versions;
   private Optional<NodeStatus> status = Optional.empty();
 
   StatusGauges(MeterRegistry registry) {
     this.registry = registry;
+    versions =
+        MultiGauge.builder("versions")
+            .description("Always 1; the labels name the running code")
+            .register(registry);
     var node = new Section<NodeStatus>(Function.identity());
     node.addFlag("ready", "The node takes traffic", NodeStatus::ready);
     node.addGauge(
@@ -55,6 +63,10 @@ final class StatusGauges {
 
   void setStatus(NodeStatus newStatus) {
     status = Optional.of(newStatus);
+    Tags tags =
+        Tags.of(
+            "version", newStatus.version(), "application_version", newStatus.applicationVersion());
+    versions.register(List.of(MultiGauge.Row.of(tags, () -> 1)));
   }
 
   private static void addLoopMetrics(Section<CoreLoop.Status> loop) {

@@ -7,6 +7,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.core.port.TurnTracer;
 import dev.tenure.core.session.endpoint.Invocation;
 import io.opentelemetry.api.trace.Span;
+import io.opentelemetry.api.trace.SpanBuilder;
 import io.opentelemetry.api.trace.SpanKind;
 import io.opentelemetry.api.trace.Tracer;
 import io.opentelemetry.api.trace.propagation.W3CTraceContextPropagator;
@@ -50,6 +51,7 @@ public final class NodeTracer implements TurnTracer, AutoCloseable {
   private final SdkTracerProvider provider;
   private final Tracer tracer;
   private final double sampleRatio;
+  private volatile String applicationVersion = "";
 
   public NodeTracer(URI endpoint, double sampleRatio, String nodeName) {
     this.sampleRatio = sampleRatio;
@@ -69,6 +71,18 @@ public final class NodeTracer implements TurnTracer, AutoCloseable {
     tracer = provider.get("dev.tenure");
   }
 
+  /** It is no attribute of the resource, because a deploy of a bundle changes it. */
+  public void setApplicationVersion(String version) {
+    applicationVersion = version;
+  }
+
+  private SpanBuilder createObjectSpan(String name, ObjectId objectId) {
+    return tracer
+        .spanBuilder(name)
+        .setAttribute(OBJECT_ATTRIBUTE, objectId.toString())
+        .setAttribute("tenure.application_version", applicationVersion);
+  }
+
   /** Starts the gateway's span, or returns null if {@code request} is not sampled. */
   public @Nullable RequestSpan startRequest(ObjectId objectId, Invocation.Http request) {
     Context parent = parseParent(request.findHeader(TRACE_PARENT_HEADER));
@@ -77,12 +91,10 @@ public final class NodeTracer implements TurnTracer, AutoCloseable {
       return null;
     }
     return new RequestSpan(
-        tracer
-            .spanBuilder(request.method() + " /objects/" + objectId.type())
+        createObjectSpan(request.method() + " /objects/" + objectId.type(), objectId)
             .setParent(parent)
             .setSpanKind(SpanKind.SERVER)
             .setAttribute("http.request.method", request.method())
-            .setAttribute(OBJECT_ATTRIBUTE, objectId.toString())
             .startSpan());
   }
 
@@ -97,15 +109,25 @@ public final class NodeTracer implements TurnTracer, AutoCloseable {
   }
 
   @Override
+  public void sampleOperation(String operation, ObjectId objectId, long durationNanos) {
+    if (drawSample()) {
+      Instant end = Instant.now();
+      createObjectSpan(operation + " " + objectId.type(), objectId)
+          .setNoParent()
+          .setStartTimestamp(end.minusNanos(durationNanos))
+          .startSpan()
+          .end(end);
+    }
+  }
+
+  @Override
   public void exportTurn(Sample sample, long releaseNanos) {
     long epochOffsetNanos =
         ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()) - System.nanoTime();
     Span turn =
-        tracer
-            .spanBuilder("turn " + sample.objectId().type())
+        createObjectSpan("turn " + sample.objectId().type(), sample.objectId())
             .setParent(parseParent(sample.traceParent()))
             .setStartTimestamp(epochOffsetNanos + sample.arrivalNanos(), NANOSECONDS)
-            .setAttribute(OBJECT_ATTRIBUTE, sample.objectId().toString())
             .setAttribute("tenure.handler", sample.handlerName())
             .setAttribute("tenure.item_count", sample.itemCount())
             .startSpan();

@@ -4,8 +4,6 @@ import static dev.tenure.simulation.actor.ObjectFleet.toBytes;
 import static dev.tenure.simulation.actor.ObjectFleet.toText;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Set;
-import java.util.HashSet;
 import dev.tenure.api.Connection;
 import dev.tenure.api.ObjectContext;
 import dev.tenure.api.ObjectId;
@@ -21,7 +19,9 @@ import dev.tenure.wire.HostError;
 import dev.tenure.wire.ServerFrame;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -134,7 +134,12 @@ class SocketMoveTest {
     waitForShares();
     objects.fleet.getNodes().forEach(node -> node.setCrowdedSocketShare(0));
     objects.fleet.getNodes().forEach(node -> node.getBucketFaults().hasS3Latency = true);
-    IntStream.range(0, objectCount).forEach(index -> users.add(new User(getId(index), index % 3 == 0 ? Entry.HASHING_BALANCER : Entry.URL_LIST)));
+    IntStream.range(0, objectCount)
+        .forEach(
+            index ->
+                users.add(
+                    new User(
+                        getId(index), index % 3 == 0 ? Entry.HASHING_BALANCER : Entry.URL_LIST)));
     objects.runFor(Duration.ofSeconds(5));
 
     for (int zoneIndex = 0; zoneIndex < 3; zoneIndex++) {
@@ -164,7 +169,8 @@ class SocketMoveTest {
 
     zone.forEach(node -> node.shutDown(() -> {}));
     while (zone.stream().anyMatch(SimulatedNode::isRunning)) {
-      assertThat(objects.world.getNowNanos() - startNanos).isLessThan(Duration.ofMinutes(2).toNanos());
+      assertThat(objects.world.getNowNanos() - startNanos)
+          .isLessThan(Duration.ofMinutes(2).toNanos());
       objects.runFor(Duration.ofMillis(20));
       assertThat(listResidents(zone)).allMatch(initialResidents::contains);
     }

@@ -40,6 +40,7 @@ public final class LoadBalancer {
   private final ClusterContext context;
   private final PlacementConfig config;
   private final Map<String, Integer> schemaVersions;
+  private final LoadReport.Deployment deployment;
   private final LoadExchange exchange;
   private final List<LoopBound<LoadSource>> shards = new ArrayList<>();
   private final List<LoopBound<SocketMover>> socketMovers = new ArrayList<>();
@@ -73,6 +74,9 @@ public final class LoadBalancer {
     this.context = context;
     this.config = config;
     this.schemaVersions = schemaVersions;
+    deployment =
+        new LoadReport.Deployment(
+            context.config().applicationVersion(), context.scheduler().getWallMillis());
     exchange = new LoadExchange(context, members);
     overloadDetector = new ImbalanceDetector(config);
     idlePeerDetector = new ImbalanceDetector(config);
@@ -311,7 +315,8 @@ public final class LoadBalancer {
             Math.round(localLoad),
             Math.round(cappedLoad),
             groupCount,
-            schemaVersions);
+            schemaVersions,
+            deployment);
     exchange.publishReport(report);
     return report;
   }

@@ -6,6 +6,7 @@ import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node tells its peers for their placement decisions.
@@ -20,6 +21,7 @@ import java.util.TreeMap;
  * @param isCongested see {@link CongestionProbe}
  * @param isFilling see {@link FillState}
  * @param groupCount the objects that have movable sockets on the node
+ * @param deployment null in the report of a release without it
  */
 record LoadReport(
     IncarnationId incarnation,
@@ -32,7 +34,18 @@ record LoadReport(
     long load,
     long cappedLoad,
     int groupCount,
-    Map<String, Integer> schemaVersions) {
+    Map<String, Integer> schemaVersions,
+    @Nullable Deployment deployment) {
+
+  /** Versions have no order, so the process that started later has the newer code. */
+  record Deployment(String applicationVersion, long startMillis) {}
+
+  boolean hasOlderCodeThan(LoadReport other) {
+    return deployment != null
+        && other.deployment != null
+        && !deployment.applicationVersion().equals(other.deployment.applicationVersion())
+        && deployment.startMillis() < other.deployment.startMillis();
+  }
 
   boolean canHost(String type, int schemaVersion) {
     return isAccepting && schemaVersions.getOrDefault(type, -1) >= schemaVersion;
@@ -50,6 +63,9 @@ record LoadReport(
     writer.writeVarint(schemaVersions.size());
     new TreeMap<>(schemaVersions)
         .forEach((type, version) -> writer.writeString(type).writeVarint(version));
+    if (deployment != null) {
+      writer.writeString(deployment.applicationVersion()).writeLong(deployment.startMillis());
+    }
     return writer;
   }
 
@@ -65,7 +81,8 @@ record LoadReport(
         reader.readVarint(),
         reader.readVarint(),
         Fields.readCount(reader),
-        readSchemaVersions(reader));
+        readSchemaVersions(reader),
+        reader.hasRemaining() ? new Deployment(reader.readString(), reader.readLong()) : null);
   }
 
   private static Map<String, Integer> readSchemaVersions(ByteReader reader) {

@@ -64,6 +64,7 @@ public final class MovePlanner {
     meanLoad = (localLoad + peerLoad) / (candidates.size() + 1);
     candidates.stream()
         .filter(each -> !each.report().isCongested())
+        .filter(each -> !each.report().hasOlderCodeThan(local.report()))
         .forEach(each -> targets.put(each.member().peer().processId(), new Target(each)));
   }
 

@@ -152,6 +152,9 @@ public final class ActorHost implements ResidentFactory<Actor>, ClusterListener 
   @Override
   public void recordActivation(Actor resident, long nanos) {
     resident.getMeter().recordStage(Stage.ACTIVATION, nanos, getScheduler().getMonotonicNanos());
+    if (sampler != null) {
+      sampler.tracer().sampleOperation("activation", resident.getOwned().getId(), nanos);
+    }
   }
 
   @Override

@@ -13,6 +13,7 @@ import dev.tenure.core.object.turn.ActorHandle;
 import dev.tenure.core.object.turn.Effect;
 import dev.tenure.core.object.turn.TaskAttempt;
 import dev.tenure.core.port.Scheduler;
+import dev.tenure.core.port.TurnTracer;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.util.HashMap;
@@ -58,12 +59,17 @@ final class TaskQueue {
   }
 
   /** What the tasks of a shard share. No task starts unless {@code isActive}. */
-  record Pool(TaskLimiter limiter, TaskMemory memory, BooleanSupplier isActive) {
+  record Pool(
+      TaskLimiter limiter,
+      TaskMemory memory,
+      BooleanSupplier isActive,
+      @Nullable TurnTracer tracer) {
     Pool(NodeContext node, BooleanSupplier isActive) {
       this(
           new TaskLimiter(node.getShardShare(MAX_RUNNING_COUNT_OF_NODE)),
           new TaskMemory(node.memory()),
-          isActive);
+          isActive,
+          node.events().getTracer());
     }
   }
 
@@ -164,13 +170,21 @@ final class TaskQueue {
       var task =
           new Task(
               objectId, entry.taskId(), entry.name(), entry.payload(), run.attempt(), run.number());
+      long startNanos = scheduler.getMonotonicNanos();
       var attempt =
           new TaskAttempt(
               actor,
               task,
               definition.taskRunner(),
               resultBytes -> pool.memory().tryKeep(grant, resultBytes),
-              (result, resultBytes) -> finishAttempt(entry, run, result, resultBytes, grant, slots),
+              (result, resultBytes) -> {
+                if (pool.tracer() != null) {
+                  pool.tracer()
+                      .sampleOperation(
+                          "task", objectId, scheduler.getMonotonicNanos() - startNanos);
+                }
+                finishAttempt(entry, run, result, resultBytes, grant, slots);
+              },
               result -> abandonAttempt(entry, run, result, slots));
       runningAttempts.put(slots, attempt);
       scheduler.submitTurn(attempt);

@@ -28,6 +28,7 @@ import dev.tenure.core.object.ownership.OwnerSearch;
 import dev.tenure.core.object.ownership.Ownership;
 import dev.tenure.core.object.ownership.ResidentFactory;
 import dev.tenure.core.object.ownership.ResidentObject;
+import dev.tenure.core.object.ownership.SchemaRefusal;
 import dev.tenure.core.peer.Service;
 import dev.tenure.core.port.SlicedVisit;
 import dev.tenure.core.storage.history.HeldHeads;
@@ -72,7 +73,8 @@ public final class ObjectHost<R extends ResidentObject>
       long imageBytes,
       double load,
       boolean isDraining,
-      List<BusyObject> busiestObjects) {
+      List<BusyObject> busiestObjects,
+      List<SchemaRefusal> schemaRefusals) {
     public Status add(Status other) {
       return new Status(
           residentCount + other.residentCount,
@@ -85,7 +87,8 @@ public final class ObjectHost<R extends ResidentObject>
           Stream.concat(busiestObjects.stream(), other.busiestObjects.stream())
               .sorted(Comparator.comparingDouble(BusyObject::requestsPerSecond).reversed())
               .limit(BUSIEST_OBJECT_COUNT)
-              .toList());
+              .toList(),
+          Stream.concat(schemaRefusals.stream(), other.schemaRefusals.stream()).toList());
     }
   }
 
@@ -236,7 +239,8 @@ public final class ObjectHost<R extends ResidentObject>
                 load ->
                     new BusyObject(
                         load.id().toString(), load.requestsPerSecond(), load.stateBytes()))
-            .toList());
+            .toList(),
+        current == null ? List.of() : current.locator().listSchemaRefusals());
   }
 
   @Override

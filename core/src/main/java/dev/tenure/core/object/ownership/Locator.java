@@ -65,6 +65,8 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
   /** The types whose refusal was logged recently. */
   private final ExpiringMap<String, Boolean> loggedSchemaRefusals;
 
+  private final ExpiringMap<ObjectId, SchemaRefusal> schemaRefusals;
+
   private final ActivationQueue queue;
   private int waiterCount;
 
@@ -73,6 +75,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
     this.host = ownership.getHost();
     this.queue =
         new ActivationQueue(host.scheduler(), host.cluster().getLocalPeer().getShardCount());
+    this.schemaRefusals = new ExpiringMap<>(host.scheduler(), SchemaRefusal.LIFETIME);
     this.loggedSchemaRefusals = new ExpiringMap<>(host.scheduler(), Duration.ofSeconds(10));
     this.recentAnswers = new ExpiringMap<>(host.scheduler(), Duration.ofSeconds(1));
   }
@@ -169,6 +172,10 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
 
   public int getLookupCount() {
     return lookups.size();
+  }
+
+  public List<SchemaRefusal> listSchemaRefusals() {
+    return schemaRefusals.streamValues().toList();
   }
 
   public void failLookups() {
@@ -464,6 +471,10 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
 
     private void reportSchemaRefusal(int localVersion, int schemaVersion) {
       host.recordEvent("schema_refused");
+      if (schemaRefusals.get(id) != null
+          || schemaRefusals.streamValues().count() < SchemaRefusal.MAX_COUNT) {
+        schemaRefusals.put(id, new SchemaRefusal(id.toString(), schemaVersion));
+      }
       if (loggedSchemaRefusals.get(id.type()) == null) {
         loggedSchemaRefusals.put(id.type(), true);
         LOGGER.error(

@@ -8,6 +8,7 @@ import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Peer;
+import dev.tenure.wire.ByteReader;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ class MovePlannerTest {
   private boolean isOverloaded;
   private boolean isCongested;
   private boolean isPeerCongested;
+  private LoadReport.Deployment peerDeployment = new LoadReport.Deployment("local", 1000);
 
   @Test
   void leavesObjectsAtTheirSocketsUnlessTheGainExceedsTheForwarding() {
@@ -74,11 +76,40 @@ class MovePlannerTest {
     assertThat(countMoves(AT_PEER, 1000, 1000)).isZero();
   }
 
+  @Test
+  void movesNothingToOlderCode() {
+    isOverloaded = true;
+    peerDeployment = new LoadReport.Deployment("other", 1000);
+
+    assertThat(List.of(NO_SOCKETS, LOCAL, AT_PEER, JUST_MOVED))
+        .allSatisfy(sockets -> assertThat(countMoves(sockets, 1400, 100)).isZero());
+  }
+
+  @Test
+  void movesToCodeThatWasDeployedLaterOrIsUnknown() {
+    peerDeployment = new LoadReport.Deployment("other", 3000);
+    assertThat(countMoves(JUST_MOVED, 1000, 1000)).isEqualTo(40);
+
+    peerDeployment = null;
+    assertThat(countMoves(JUST_MOVED, 1000, 1000)).isEqualTo(40);
+  }
+
   private int countMoves(Spread sockets, long localLoad, long peerLoad) {
     var situation =
         new MovePlanner.Situation(
-            createReport(localLoad, isOverloaded, isCongested), "zone", true, 16);
-    var peer = new MovePlanner.Candidate(PEER, createReport(peerLoad, false, isPeerCongested));
+            createReport(
+                localLoad, isOverloaded, isCongested, new LoadReport.Deployment("local", 2000)),
+            "zone",
+            true,
+            16);
+    var peer =
+        new MovePlanner.Candidate(
+            PEER,
+            LoadReport.decode(
+                new ByteReader(
+                    createReport(peerLoad, false, isPeerCongested, peerDeployment)
+                        .encode()
+                        .toByteArray())));
     List<PlacedObject> objects =
         IntStream.range(0, objectCount)
             .mapToObj(index -> new ObjectId("board", "b" + index))
@@ -90,7 +121,8 @@ class MovePlannerTest {
         .size();
   }
 
-  private static LoadReport createReport(long load, boolean isOverloaded, boolean isCongested) {
+  private static LoadReport createReport(
+      long load, boolean isOverloaded, boolean isCongested, LoadReport.Deployment deployment) {
     return new LoadReport(
         PEER.incarnation(),
         0,
@@ -102,6 +134,7 @@ class MovePlannerTest {
         load,
         load,
         0,
-        Map.of("board", 1));
+        Map.of("board", 1),
+        deployment);
   }
 }

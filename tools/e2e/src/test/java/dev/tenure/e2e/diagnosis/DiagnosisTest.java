@@ -128,8 +128,23 @@ class DiagnosisTest {
         () ->
             !collector
                 .findSpans(
-                    span -> span.object().equals("board/target") && span.parentId().isEmpty())
+                    span ->
+                        span.object().equals("board/target")
+                            && span.name().equals("turn board")
+                            && span.parentId().isEmpty())
                 .isEmpty());
+    String version = owner.fetchAdminJson("/api/node").path("applicationVersion").asString();
+    assertThat(version).isNotEmpty();
+    assertThat(owner.sumMetric("tenure_versions{application_version=\"" + version)).isOne();
+    for (String name : List.of("activation board", "task board", "turn board")) {
+      waitUntil(
+          "the span '%s' arrives with the version".formatted(name),
+          () ->
+              collector.findSpans(span -> span.object().equals("board/sender")).stream()
+                  .anyMatch(
+                      span ->
+                          span.name().equals(name) && span.applicationVersion().equals(version)));
+    }
   }
 
   @Test

@@ -36,6 +36,8 @@ class SchemaDeploymentTest {
       HttpResponse<String> refusal = cluster.postCommand(migrated.getFirst(), "put color blue");
       assertThat(refusal.statusCode()).as(refusal.body()).isEqualTo(503);
       assertThat(refusal.body()).contains("schema version");
+      assertThat(canary.fetchAdminJson("/api/fleet").at("/health/problems").toString())
+          .contains("schema version 2; deploy that code again: probe/" + migrated.getFirst());
       assertThat(cluster.nodes.getNodes())
           .anySatisfy(
               node -> {
