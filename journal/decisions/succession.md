@@ -38,7 +38,23 @@ filter these keys. Filtering in the index would have been shorter, but a partiti
   A bound by clocks would have excluded heirs after every outage of over five minutes, so the deletion changes the lease instead.
 - **A denial.** A node that has read an intact head, and denies the object to a search after that head is lost, used to be stopped by its own CAS. Now the denial cancels the inheritance.
 - **A dead heir** would make one log's objects wait for another log's disks. So an heir must answer an offer during the recovery.
+- **An heir that misses the notice of the close** would never finish, and the log would never be drained. So the offer makes it follow that lease.
 - The drain of a log waits for the close of an unfinished heir, not for its drain. Two logs can be each other's heirs, and would wait forever.
+
+## Who inherits
+
+| Heirs | Why or why not |
+|---|---|
+| The node that closes the log | It is known to be alive, but gets all objects. |
+| The two followers | Each gains half a node's load, whatever the size of the fleet. |
+| **A restarted process on the disk, or else all members that answer** | Chosen. The hash is that of placement, so a gateway can predict the heir from the revocation on, and the heir loads during the recovery. |
+
+Two traced kills at 15,000 writes/s without heirs had the slowest state loaded after 260 and 429 ms, and running after 604 and 742 ms. The difference is the slowest of about 160 pairs of PUTs.
+
+The cost is locality. Clients hash a name over their URLs, which no node knows, so most inherited boards start away from their sockets, and move once more.
+A crash of an heir also counts as a second takeover for objects that it never ran, which starts their short probation. Counting it only with a record would cost one more crash by an object that fails in its activation.
+
+The first prediction of the heir ignored whether a member can host. One of 3,000 seeds then sent sockets to a withdrawn node that had rejoined and could not list `members/`, where they stayed.
 
 ## What is weaker
 
@@ -48,3 +64,9 @@ If the bucket loses a head while its heir has also crashed before the claim, no 
 
 `tools/model/succession.pml`: 3.7 million states, and 19 mutations that fail. It has one object and one heir. It leaves out declared losses, `repair --log`, images and transfers,
 which `InheritanceTest`, the random seeds and the reference model cover.
+
+A variant of the reference model that crashes a node again within two seconds, with a longer succession, read both logs in 205 of 300 seeds. Two seeds failed, and neither
+showed an heir's record. In one, `repair` called a rolled-back head intact before the drain had raised its deferred witness. In the other, a recovery from a backup brought
+back a salvaged alarm run, which was not traced to its end.
+
+The first benchmark, with 40,000 boards, gave no result: one generator process cannot hold their sockets.

@@ -247,7 +247,8 @@ class RecoveryScenarioTest {
     cluster.runFor(Duration.ofSeconds(stepCount % 4));
     recoverer.start();
 
-    assertThat(cluster.read(OBJECT_ID).position()).isEqualTo(write.position());
+    // The crash of an heir is a second takeover, whose probation adds records of the host.
+    assertThat(cluster.read(OBJECT_ID).execution()).isEqualTo(write.execution());
     cluster.waitUntil("the log is removed", () -> bucket.wasDeleted(memberKey));
     return true;
   }

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +51,43 @@ public class InheritanceTest extends DamageFixture {
     waitForDrain(firstLog);
     assertThat(classifyHead().witness().epoch()).isEqualTo(position.epoch());
     assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=12");
+  }
+
+  @Test
+  void survivorsInheritFromANodeThatStaysDown() {
+    objects.runFor(Duration.ofSeconds(5));
+    setHeadsWritable(false);
+    objects.findOwner(FIRST).kill();
+
+    assertThat(objects.post(FIRST, "append a 2;get").body()).isEqualTo("a=12");
+    assertThat(readLease(firstLog).getSuccession().heirs()).hasSize(2);
+
+    objects.findOwner(FIRST).kill();
+    setHeadsWritable(true);
+    objects.fleet.getNodes().stream()
+        .filter(node -> !node.isRunning())
+        .forEach(SimulatedNode::start);
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=12");
+  }
+
+  @Test
+  void heirsFinishWithoutTheNoticeOfTheClose() {
+    for (int index = 0; index < 7; index++) {
+      objects.fleet.addNode("zone-" + index % 3);
+    }
+    objects.waitUntilSettled();
+    objects.runFor(Duration.ofSeconds(10));
+    IncarnationId log = objects.findOwner(FIRST).getLogStatus().incarnation();
+    // The closer crashes before it announces the lease.
+    objects.findOwner(FIRST).kill();
+    objects.waitUntil("the log is closed", () -> readLease(log).isClosed());
+    UUID closerId = readLease(log).writerId();
+    objects.fleet.getRunningNodes().stream()
+        .filter(node -> node.getCore().getContext().localPeer().processId().equals(closerId))
+        .forEach(SimulatedNode::kill);
+
+    assertThat(readLease(log).getSuccession().heirs()).hasSize(9);
+    waitForDrain(log);
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.object.salvage.LogRepair;
+import dev.tenure.core.storage.history.LossEntry;
 import dev.tenure.simulation.fleet.DataDirectory;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.objects.BucketAccess;
@@ -58,7 +59,12 @@ class LogRepairTest {
     replaceDisksAndRepair(isMissing);
 
     assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1");
-    assertThat(objects.readHead(FIRST).claim().losses()).hasSize(1);
+    // The log that is closed as complete has heirs, whose disks are lost too.
+    assertThat(objects.readHead(FIRST).claim().losses())
+        .hasSize(isClosedAsComplete ? 2 : 1)
+        .first()
+        .extracting(LossEntry::incarnation)
+        .isEqualTo(log);
     assertThat(bucket.listKeys(LossRecord.PREFIX + log)).hasSize(1);
     assertThat(bucket.listKeys(Segment.PREFIX)).doesNotContainAnyElementsOf(segmentKeys);
     assertThat(SalvageSegments.listStoredPositions(bucket)).containsExactly(positions.getLast());

@@ -27,6 +27,7 @@ import dev.tenure.simulation.fleet.SimulatedClient;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.fleet.SimulationConfigs;
 import dev.tenure.simulation.port.World;
+import dev.tenure.wire.SupportedVersions;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -68,9 +69,17 @@ final class NoteFleet {
   }
 
   NoteFleet(int nodeCount, ActivationConfig activation) {
+    this(nodeCount, activation, SupportedVersions.LOCAL.maxFormat());
+  }
+
+  NoteFleet(int nodeCount, ActivationConfig activation, int maxFormat) {
     CoreConfig defaults = SimulationConfigs.createDefaultConfig();
     var config =
-        new CoreConfig(defaults.cluster(), activation, defaults.actor(), defaults.routing());
+        new CoreConfig(
+            defaults.cluster().withMaxFormat(maxFormat),
+            activation,
+            defaults.actor(),
+            defaults.routing());
     fleet =
         new Fleet(
             world, BucketInvariant.createCheckedStore(world), config, _ -> createApplication(1));

@@ -6,8 +6,10 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.client.protocol.CallResult;
 import dev.tenure.client.protocol.SessionListener;
 import dev.tenure.core.log.segment.Segment;
+import dev.tenure.core.object.ownership.ActivationConfig;
 import dev.tenure.simulation.fleet.SimulatedClient;
 import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.wire.FormatVersion;
 import java.time.Duration;
 import java.util.ArrayList;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,7 +20,8 @@ class TakeoverOrderScenarioTest {
   @ParameterizedTest(name = "the sockets are at the dead node: {0}")
   @ValueSource(booleans = {true, false})
   void writesPassTheIdleObjectsOfADeadNode(boolean areSocketsAtOwner) {
-    var notes = new NoteFleet(3);
+    // This format has no heirs, so each object waits for the bucket, and the order shows.
+    var notes = new NoteFleet(3, ActivationConfig.createDefault(), FormatVersion.MIN_ENABLED);
     SimulatedNode dead = notes.fleet.getNodes().getFirst();
     var clients = new ArrayList<SimulatedClient>();
     for (int index = 0; clients.size() < 300; index++) {

@@ -4,13 +4,15 @@ import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.LogConsumer;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.lease.LeaseDirectory.Observation;
+import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.Member;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.model.Succession;
 import dev.tenure.core.peer.Service;
 import dev.tenure.core.port.PeerNetwork.Lane;
-import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -32,6 +34,12 @@ public final class HeirService {
   /** A process that has just started on the owner's disk answers once it has joined the cluster. */
   private static final long RESTART_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** About the time of the final segment's upload, beside which the offers run. */
+  private static final long OFFER_TIMEOUT_NANOS = ClusterContext.TICK_NANOS;
+
+  /** Each heir finishes with a CAS of the lease, and these conflict. */
+  private static final int MAX_HEIR_COUNT = 64;
+
   private final RecoveryContext context;
   private final ClusterContext cluster;
   private final LogConsumer consumer;
@@ -42,7 +50,12 @@ public final class HeirService {
 
   private @Nullable IncarnationId servingIncarnation;
 
-  HeirService(RecoveryContext context, LogConsumer consumer, BooleanSupplier isAvailable) {
+  /** {@code trackLog} gets the log of each offer, because the notice of its close may be lost. */
+  HeirService(
+      RecoveryContext context,
+      LogConsumer consumer,
+      BooleanSupplier isAvailable,
+      Consumer<IncarnationId> trackLog) {
     this.context = context;
     this.cluster = context.cluster();
     this.consumer = consumer;
@@ -51,7 +64,10 @@ public final class HeirService {
         .messenger()
         .registerCall(
             Service.HEIR_OFFER,
-            (_, _, reply) -> answerOffer(cluster.getNowNanos() + RESTART_TIMEOUT_NANOS, reply));
+            (_, request, reply) -> {
+              trackLog.accept(new IncarnationId(request.readUuid()));
+              answerOffer(cluster.getNowNanos() + RESTART_TIMEOUT_NANOS, reply);
+            });
   }
 
   /** Runs after the shards have been told of {@code incarnation}. */
@@ -64,35 +80,62 @@ public final class HeirService {
     inheritedLogs.clear();
   }
 
-  /** Reports the succession for the version that closes {@code revoked}. */
+  /**
+   * Reports the succession for the version that closes {@code revoked}: a later process on the
+   * owner's disk, which has the log and the images, or else all members that accept.
+   */
   void selectHeirs(Lease revoked, Consumer<Succession> callback) {
     Peer restarted = context.membership().findCurrentProcess(revoked.owner());
-    if (restarted.equals(revoked.owner())) {
+    List<Peer> others =
+        context.membership().getActiveMembers().stream()
+            .map(Member::peer)
+            .filter(
+                peer ->
+                    !peer.diskId().equals(revoked.owner().diskId())
+                        && !context.detector().isLost(peer))
+            .toList();
+    if (revoked.owner().equals(cluster.localPeer())) {
+      // A clean shutdown has no objects left.
       callback.accept(Succession.NONE);
-      return;
+    } else if (!restarted.equals(revoked.owner())) {
+      sendOffers(revoked, List.of(restarted), RESTART_TIMEOUT_NANOS, callback);
+    } else {
+      sendOffers(
+          revoked,
+          others.size() <= MAX_HEIR_COUNT ? others : List.of(),
+          OFFER_TIMEOUT_NANOS,
+          callback);
     }
-    cluster
-        .messenger()
-        .call(
-            restarted,
-            Lane.INTERACTIVE,
-            Service.HEIR_OFFER,
-            new ByteWriter(0),
-            RESTART_TIMEOUT_NANOS,
-            reply ->
-                callback.accept(
-                    reply
-                        .filter(ByteReader::hasRemaining)
-                        .map(
-                            accepted ->
-                                new Succession.Heir(
-                                    new IncarnationId(accepted.readUuid()),
-                                    restarted.diskId(),
-                                    false))
-                        .map(
-                            heir ->
-                                new Succession(cluster.scheduler().getWallMillis(), List.of(heir)))
-                        .orElse(Succession.NONE)));
+  }
+
+  private void sendOffers(
+      Lease revoked, List<Peer> peers, long timeoutNanos, Consumer<Succession> callback) {
+    var heirs = new ArrayList<Succession.Heir>();
+    Countdown.runAll(
+        peers,
+        (peer, onAnswered) ->
+            cluster
+                .messenger()
+                .call(
+                    peer,
+                    Lane.INTERACTIVE,
+                    Service.HEIR_OFFER,
+                    new ByteWriter().writeUuid(revoked.incarnation().value()),
+                    timeoutNanos,
+                    reply -> {
+                      if (reply.isPresent() && reply.get().hasRemaining()) {
+                        heirs.add(
+                            new Succession.Heir(
+                                new IncarnationId(reply.get().readUuid()), peer.diskId(), false));
+                      }
+                      onAnswered.run();
+                    }),
+        // A minority would get more than twice its share of the objects.
+        () ->
+            callback.accept(
+                heirs.isEmpty() || 2 * heirs.size() < peers.size()
+                    ? Succession.NONE
+                    : new Succession(cluster.scheduler().getWallMillis(), List.copyOf(heirs))));
   }
 
   private void answerOffer(long deadlineNanos, Consumer<ByteWriter> reply) {
@@ -113,22 +156,23 @@ public final class HeirService {
    * @return whether each heir has finished or has a closed log, so that the drain may start
    */
   boolean advanceSuccession(Lease closed) {
-    boolean isSettled = true;
-    for (IncarnationId heir : closed.getSuccession().listUnfinishedHeirs()) {
-      Observation known = context.leases().find(heir);
-      if (known != null && known.getLease().isClosed()) {
-        continue;
-      }
-      isSettled = false;
-      if (!heir.equals(servingIncarnation)) {
-        context.leases().readIfOlderThan(heir, cluster.config().getRenewalIntervalNanos());
-
-      } else if (inheritedLogs.add(closed.incarnation())) {
+    List<IncarnationId> heirs = closed.getSuccession().listUnfinishedHeirs();
+    IncarnationId local = servingIncarnation;
+    if (local != null && heirs.contains(local)) {
+      if (inheritedLogs.add(closed.incarnation())) {
         consumer.finishInheritance(
-            closed.incarnation(), heir, () -> recordFinish(closed.incarnation(), heir));
+            closed.incarnation(), local, () -> recordFinish(closed.incarnation(), local));
+      }
+      return false;
+    }
+    for (IncarnationId heir : heirs) {
+      Observation known = context.leases().find(heir);
+      if (known == null || !known.getLease().isClosed()) {
+        context.leases().readIfOlderThan(heir, cluster.config().getRenewalIntervalNanos());
+        return false;
       }
     }
-    return isSettled;
+    return true;
   }
 
   private void recordFinish(IncarnationId log, IncarnationId heir) {

@@ -55,7 +55,12 @@ public final class RecoveryCoordinator {
     this.consumer = consumer;
     this.indexer = new CopyIndexer(context);
     this.tails = new TailService(context, indexer);
-    this.heirs = new HeirService(context, consumer, isAvailable);
+    this.heirs =
+        new HeirService(
+            context,
+            consumer,
+            isAvailable,
+            log -> track(log).keepTracking(cluster.config().getRevocationNanos()));
     new SealService(context).register();
     cluster
         .messenger()

@@ -67,6 +67,12 @@ public final class Activation<R extends ResidentObject> {
     /** Replaces this activation, which has cancelled itself, with a new one. */
     void restartActivation();
 
+    /**
+     * Like {@link #selectPlacement}, for an object whose owner is no member. It prefers the likely
+     * heir (R22).
+     */
+    Optional<Location<R>> selectTakeoverPlacement(IncarnationId owner, int schemaVersion);
+
     /** Makes {@link #selectPlacement} keep the object if this node can host it. */
     void preferLocalNode();
 
@@ -265,7 +271,7 @@ public final class Activation<R extends ResidentObject> {
         host.cluster().getMembers().stream().anyMatch(member -> member.incarnation().equals(owner));
     if (!isMember
         && !hasBaseState
-        && placer.selectPlacement(stored.head().schemaVersion(), 0, false).orElse(null)
+        && placer.selectTakeoverPlacement(owner, stored.head().schemaVersion()).orElse(null)
             instanceof Remote<R> target) {
       // The target prefetches during the recovery only if it gets the request now.
       callback.accept(target);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.cluster.placement.Placement;
 import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.port.Cancellable;
@@ -370,6 +371,18 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
       return selectPlacement(0, 0, false)
           .filter(location -> location instanceof Remote<R>)
           .orElse(null);
+    }
+
+    @Override
+    public Optional<Location<R>> selectTakeoverPlacement(IncarnationId owner, int schemaVersion) {
+      Member heir = host.placement().predictHeir(key, id.type(), owner);
+      if (ownership.getInheritances().hasLog(owner)
+          || (heir != null && host.placement().isOnLocalDisk(heir))) {
+        preferLocalNode();
+      } else if (heir != null && hints.hopCount() < FINAL_HOP && !isUnreachable(heir)) {
+        return Optional.of(new Remote<>(heir, false));
+      }
+      return selectPlacement(schemaVersion, 0, false);
     }
 
     @Override
