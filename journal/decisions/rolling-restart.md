@@ -24,7 +24,7 @@ They now try all URLs, as the protocol already said.
 
 | Run | Result |
 |---|---|
-| Simulation, 60 nodes, 1,800 objects, an immediate start | 41 s for three zones; no disruption; no object reached a leaving node. After it, some sockets were not at their object's owner. |
+| Simulation, 60 nodes, 1,800 objects, an immediate start | 41 s for three zones; no disruption; no object reached a leaving node. 2 sockets were still forwarded then, and none 5 s later. |
 | 6 processes on a loaded machine, 300 boards, 600 writes/s | 82 s; no failed write and no disconnect. Its latencies say nothing, so the stall of a move was not timed. |
 
 **Older code.** Application versions have no order. A load report therefore carries the version and the start time of its

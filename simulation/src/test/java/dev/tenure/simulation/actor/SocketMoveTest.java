@@ -145,6 +145,8 @@ class SocketMoveTest {
     for (int zoneIndex = 0; zoneIndex < 3; zoneIndex++) {
       restartZone(zoneIndex);
     }
+    // In a large fleet, a few objects are still following their sockets.
+    objects.runFor(Duration.ofSeconds(30));
 
     checkUndisrupted();
   }
