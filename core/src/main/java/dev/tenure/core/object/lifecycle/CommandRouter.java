@@ -129,7 +129,20 @@ final class CommandRouter<R extends ResidentObject> {
             case ObjectDirectory.Remote<R> _ when hopCount >= Locator.MAX_HOP ->
                 callback.accept(createMoved(id));
             case ObjectDirectory.Remote<R> remote ->
-                forward(remote.member(), id, hopCount + 1, command, deadlineNanos, callback);
+                forward(
+                    remote.member(),
+                    id,
+                    hopCount + 1,
+                    command,
+                    deadlineNanos,
+                    callback,
+                    refusal -> {
+                      if (host.cluster().getMembers().contains(remote.member())) {
+                        callback.accept(refusal);
+                      } else {
+                        route(id, hopCount + 1, command, deadlineNanos, callback);
+                      }
+                    });
           }
         });
   }
@@ -141,6 +154,18 @@ final class CommandRouter<R extends ResidentObject> {
       ObjectCommand command,
       long deadlineNanos,
       Consumer<Result> callback) {
+    forward(member, id, hopCount, command, deadlineNanos, callback, callback);
+  }
+
+  /** {@code onUnsent} runs in place of {@code callback} if no path reaches {@code member}. */
+  private void forward(
+      Member member,
+      ObjectId id,
+      int hopCount,
+      ObjectCommand command,
+      long deadlineNanos,
+      Consumer<Result> callback,
+      Consumer<Result> onUnsent) {
     var request = new ByteWriter();
     Fields.writeObjectId(id, request);
     command.write(request.writeVarint(hopCount));
@@ -193,7 +218,7 @@ final class CommandRouter<R extends ResidentObject> {
             String message =
                 "node %s, which should run %s, does not answer on any path"
                     .formatted(member.peer(), id);
-            callback.accept(new Failed(HostError.of(ErrorCode.UNAVAILABLE, message)));
+            onUnsent.accept(new Failed(HostError.of(ErrorCode.UNAVAILABLE, message)));
           }
         });
   }
