@@ -1,5 +1,6 @@
 package dev.tenure.core;
 
+import dev.tenure.core.port.TimedDisk;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.BucketClient.Urgency;
@@ -74,6 +75,7 @@ public final class CoreNode {
             createClient(ports, logBucket, 8, Urgency.BACKGROUND),
             createClient(ports, leaseBucket, 8, Urgency.HEDGED),
             guard,
+            new TimedDisk(ports.scheduler(), ports.indexDisk()),
             new MemoryAccount(memory, ports.scheduler()));
     shardSet = new ShardSet(ports.scheduler());
     cluster =

@@ -83,6 +83,8 @@ record Adapters(
             directory.getJournalPath(), config.getSyncMode(), loop, metrics::recordSyncLatency);
     journalDisk.enableCopyDetection();
     var imageDisk = new FileDisk(directory.getImagePath(), SyncMode.BUFFERED, loop, _ -> {});
+    // It has its own threads, so that a failover never waits for an image.
+    var indexDisk = new FileDisk(directory.getImagePath(), SyncMode.BUFFERED, loop, _ -> {});
     var network = new TlsPeerNetwork(loops.listByAddress(), certificate.join());
     var shards = new ArrayList<ShardPorts>();
     for (CoreLoop shard : loops.shards()) {
@@ -102,6 +104,7 @@ record Adapters(
             network,
             network.getTransport(Address.LOG_LOOP_INDEX),
             journalDisk,
+            indexDisk,
             leaseBucket,
             logBucket,
             shards);

@@ -253,6 +253,7 @@ class BacklogScenarioTest {
             MAX_LOG_BYTES / 4,
             cluster.targetLogAge(),
             MAX_LOG_BYTES,
+            MAX_LOG_BYTES,
             FILE_BYTES,
             cluster.maxFormat()),
         defaults.activation(),

@@ -17,6 +17,7 @@ import java.time.Duration;
  * @param targetLogAge the same for the age of the oldest record above the floor
  * @param maxLogBytes writes stop while the log above the floor exceeds this, apart from the backlog
  *     of a bucket outage
+ * @param heapLogBytes the heap that one log may take. The rest of it is only on disk.
  * @param maxFormat no higher stored format is enabled while this node is a member
  */
 public record ClusterConfig(
@@ -30,6 +31,7 @@ public record ClusterConfig(
     long targetLogBytes,
     Duration targetLogAge,
     long maxLogBytes,
+    long heapLogBytes,
     int journalFileBytes,
     int maxFormat) {
 
@@ -67,6 +69,7 @@ public record ClusterConfig(
         Math.min(256L << 20, maxLogBytes / 4),
         Duration.ofMinutes(10),
         maxLogBytes,
+        maxLogBytes,
         32 << 20,
         SupportedVersions.LOCAL.maxFormat());
   }
@@ -83,6 +86,7 @@ public record ClusterConfig(
         targetLogBytes,
         targetLogAge,
         maxLogBytes,
+        heapLogBytes,
         journalFileBytes,
         newMaxFormat);
   }
@@ -95,12 +99,17 @@ public record ClusterConfig(
 
   /** Returns the memory for the copies of other logs. */
   public long getFollowedLogBytes() {
-    return 2 * maxLogBytes;
+    return 2 * heapLogBytes;
   }
 
   /** Returns the memory for the entries of all copies. */
   public long getCachedLogBytes() {
-    return maxLogBytes + getFollowedLogBytes();
+    return heapLogBytes + getFollowedLogBytes();
+  }
+
+  /** Returns how much of a long log stays in the heap, while its earlier entries move to disk. */
+  public long getLatestLogBytes() {
+    return heapLogBytes / 2;
   }
 
   public long getLeaseNanos() {

@@ -1,5 +1,6 @@
 package dev.tenure.core.cluster;
 
+import dev.tenure.core.port.TimedDisk;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.model.Peer;
@@ -17,6 +18,7 @@ import java.util.random.RandomGenerator;
  * @param recoveryBucket for the segments of other incarnations
  * @param cleanupBucket for deletions
  * @param probeBucket for health probes, which must not wait behind a backlog
+ * @param indexDisk for the indexes of logs, which are caches. The shards keep images there too.
  */
 public record ClusterContext(
     ClusterConfig config,
@@ -33,6 +35,7 @@ public record ClusterContext(
     BucketClient cleanupBucket,
     BucketClient probeBucket,
     BucketGuard bucketGuard,
+    TimedDisk indexDisk,
     MemoryAccount memory) {
 
   /** The period of the timer that drives timeouts and retransmissions. */

@@ -52,6 +52,11 @@ public final class RecordIndex {
     getLocations(objectKey).forEachOrderedLong(location -> visitor.accept(readPosition(location)));
   }
 
+  /** Visits an object's records, in log order. */
+  void forEachRecord(ObjectKey objectKey, Consumer<ByteReader> visitor) {
+    getLocations(objectKey).forEachOrderedLong(location -> visitor.accept(sliceRecord(location)));
+  }
+
   /** Returns all records of an object, in log order. */
   public List<byte[]> getRecords(ObjectKey objectKey) {
     LongArrayList objectLocations = getLocations(objectKey);
@@ -106,8 +111,12 @@ public final class RecordIndex {
   }
 
   private Position readPosition(long location) {
+    return sliceRecord(location).readPosition();
+  }
+
+  private ByteReader sliceRecord(long location) {
     ByteReader reader = seek(location);
-    return reader.readSlice(reader.readLength()).readPosition();
+    return reader.readSlice(reader.readLength());
   }
 
   private ByteReader seek(long location) {

@@ -15,6 +15,7 @@ public record Ports(
     PeerNetwork network,
     FrameTransport transport,
     Disk journalDisk,
+    Disk indexDisk,
     Bucket leaseBucket,
     Bucket logBucket,
     List<ShardPorts> shards) {}

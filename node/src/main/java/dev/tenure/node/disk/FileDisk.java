@@ -1,5 +1,8 @@
 package dev.tenure.node.disk;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import dev.tenure.core.port.Disk;
 import dev.tenure.node.loop.ThreadClass;
 import java.io.IOException;
@@ -30,11 +33,12 @@ import org.slf4j.LoggerFactory;
  * succeeds only after its syncs have. A failed sync is reported and never retried.
  *
  * <p>Thread: called on the loop, where the callbacks run. One thread runs the ordered operations,
- * another allocates files, and a third reads ranges. The callers bound the operations in flight.
+ * another allocates files, and a few read ranges. The callers bound the operations in flight.
  */
 public final class FileDisk implements Disk, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
   private static final Done DONE = new Done();
+  private static final int READ_THREAD_COUNT = 4;
   private static final int MAX_PENDING_CLOSES = 32;
 
   private final Path directory;
@@ -44,7 +48,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final BlockWriter blockWriter;
   private final ExecutorService orderedThread;
   private final ExecutorService allocationThread;
-  private final ExecutorService readThread;
+  private final ThreadPoolExecutor readThreads;
   private final AtomicInteger pendingCloseCount = new AtomicInteger();
   private final AtomicLong syncedByteTotal = new AtomicLong();
 
@@ -79,7 +83,9 @@ public final class FileDisk implements Disk, AutoCloseable {
         createThread(ThreadClass.LATENCY_CRITICAL, "tenure-disk-" + directory.getFileName());
     allocationThread =
         createThread(ThreadClass.BACKGROUND, "tenure-allocate-" + directory.getFileName());
-    readThread = createThread(ThreadClass.BACKGROUND, "tenure-read-" + directory.getFileName());
+    readThreads = new ThreadPoolExecutor(READ_THREAD_COUNT, READ_THREAD_COUNT, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(),
+            ThreadClass.BACKGROUND.createFactory("tenure-read-" + directory.getFileName()));
+    readThreads.allowCoreThreadTimeOut(true);
   }
 
   private FileDisk(FileDisk source, Executor loop) {
@@ -90,7 +96,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     blockWriter = source.blockWriter;
     orderedThread = source.orderedThread;
     allocationThread = source.allocationThread;
-    readThread = source.readThread;
+    readThreads = source.readThreads;
   }
 
   /** Marks the directory, so that {@link #isFileCopy} is true for a copy of it. */
@@ -152,7 +158,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   @Override
   public void readRange(String name, long offset, int length, Consumer<Result<byte[]>> callback) {
     submitOperation(
-        readThread,
+        readThreads,
         () -> BlockWriter.readRange(directory.resolve(name), offset, length, syncMode),
         callback);
   }
@@ -160,7 +166,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   @Override
   public long pollFreeBytes() {
     long measuredBytes = freeBytes;
-    readThread.execute(() -> freeBytes = directory.toFile().getUsableSpace());
+    allocationThread.execute(() -> freeBytes = directory.toFile().getUsableSpace());
     return measuredBytes;
   }
 
@@ -317,7 +323,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   /** Waits for the submitted operations. */
   @Override
   public void close() throws IOException {
-    readThread.close();
+    readThreads.close();
     allocationThread.close();
     orderedThread.close();
     blockWriter.close();

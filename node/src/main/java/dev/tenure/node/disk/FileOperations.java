@@ -47,6 +47,10 @@ public final class FileOperations {
         temporary -> {
           try (var file = FileChannel.open(temporary, CREATE_OPTIONS, PRIVATE_FILE)) {
             for (int index = 0; index < content.length; index += MAX_TRANSFER_BYTES) {
+              if (index > 0) {
+                // A journal sync on the same device then waits behind one part at most.
+                file.force(false);
+              }
               int length = Math.min(MAX_TRANSFER_BYTES, content.length - index);
               writeFully(file, ByteBuffer.wrap(content, index, length).slice(), index);
             }

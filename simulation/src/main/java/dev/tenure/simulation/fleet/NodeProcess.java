@@ -122,6 +122,8 @@ final class NodeProcess {
     while (shards.size() < peer.getShardCount()) {
       shards.add(createShardPorts(endpoint));
     }
+    imageDisks.add(
+        new SimulatedDisk(world, node.getDirectory().getImages(), loop, node.getTraffic()));
     var ports =
         new Ports(
             loop,
@@ -130,6 +132,7 @@ final class NodeProcess {
             endpoint,
             transport,
             journalDisk,
+            imageDisks.getLast(),
             bucket,
             bucket,
             shards);

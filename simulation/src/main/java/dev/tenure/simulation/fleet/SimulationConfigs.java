@@ -46,6 +46,11 @@ public final class SimulationConfigs {
 
   public static CoreConfig createDefaultConfig(
       Duration recoveryGrace, long targetLogBytes, long maxLogBytes) {
+    return createDefaultConfig(recoveryGrace, targetLogBytes, maxLogBytes, maxLogBytes);
+  }
+
+  public static CoreConfig createDefaultConfig(
+      Duration recoveryGrace, long targetLogBytes, long maxLogBytes, long heapLogBytes) {
     ClusterConfig cluster = ClusterConfig.createDefault();
     return new CoreConfig(
         new ClusterConfig(
@@ -59,6 +64,7 @@ public final class SimulationConfigs {
             targetLogBytes,
             cluster.targetLogAge(),
             maxLogBytes,
+            heapLogBytes,
             256 << 10,
             cluster.maxFormat()),
         ActivationConfig.createDefault(),
@@ -81,6 +87,8 @@ public final class SimulationConfigs {
         targetLogBytes,
         Duration.ofSeconds(drawOneOf(world, 2, 10, 600)),
         4L * targetLogBytes,
+        // With the smaller heaps, most of a log is only in the journal and in index files.
+        Math.min(4L * targetLogBytes, drawOneOf(world, 8 << 10, 4 << 20)),
         drawOneOf(world, 8 << 10, 32 << 10),
         SupportedVersions.LOCAL.maxFormat());
   }

@@ -222,6 +222,7 @@ class DamagedLastSegmentTest {
             /* targetLogBytes= */ 1,
             cluster.targetLogAge(),
             /* maxLogBytes= */ 100,
+            /* heapLogBytes= */ 100,
             cluster.journalFileBytes(),
             cluster.maxFormat());
     objects.fleet.setConfig(

@@ -143,7 +143,7 @@ final class CopyCollector {
     // Starting from the entries in this heap keeps the transfers short.
     this.entries =
         context.copies().getCopies(lease.incarnation()).stream()
-                .anyMatch(LogCopy::hasEvictedEntries)
+                .anyMatch(copy -> copy.hasEvictedEntries(lease.uploaded().offset()))
             ? new EntryWindow(uploaded.offset())
             : context.copies().mergeEntries(lease.incarnation(), uploaded.offset());
     this.sources = lease.ensemble().stream().map(copy -> new Source(copy.peer())).toList();

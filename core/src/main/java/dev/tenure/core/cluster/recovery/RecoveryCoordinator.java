@@ -53,8 +53,9 @@ public final class RecoveryCoordinator {
     this.context = context;
     this.cluster = context.cluster();
     this.consumer = consumer;
-    this.indexer = new CopyIndexer(context);
-    this.tails = new TailService(context, indexer);
+    var files = new IndexFiles(context);
+    this.indexer = new CopyIndexer(context, files);
+    this.tails = new TailService(context, indexer, files);
     this.heirs =
         new HeirService(
             context,
@@ -188,8 +189,14 @@ public final class RecoveryCoordinator {
     }
     // After the logs have trimmed their copies, because an index retains entries too.
     context.copies().evictEntries();
-    indexer.indexCopies(listForeignCopies());
+    indexer.indexCopies(hasFollowers() ? listForeignCopies() : context.copies().getCopies());
     getRunningRecoveries().forEach(LogRecovery::tick);
+  }
+
+  /** Whether other disks index this node's log, also for its own restart. */
+  private boolean hasFollowers() {
+    Observation own = localIncarnation == null ? null : context.leases().find(localIncarnation);
+    return own != null && own.getLease().ensemble().size() > 1;
   }
 
   /** Walks the ring past lost members, twice as far for each. */

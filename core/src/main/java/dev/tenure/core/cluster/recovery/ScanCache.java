@@ -10,7 +10,7 @@ import java.util.SequencedSet;
 import java.util.function.Consumer;
 
 /**
- * Bounds the memory of all {@link ScannedLog}s of a node, however many logs it recovers.
+ * Bounds the memory of all closed logs that a node has read, however many logs it recovers.
  *
  * <p>Thread: the log's loop.
  */
@@ -25,6 +25,9 @@ final class ScanCache {
 
   private final Reservation reservation;
 
+  /** The blocks of {@link ClosedLog}s, which cannot be unloaded. */
+  private long retainedBytes;
+
   ScanCache(ClusterContext cluster) {
     this.cluster = cluster;
     this.reservation = new Reservation(cluster.memory().getBudget(), MemoryPurpose.RECOVERY);
@@ -32,7 +35,7 @@ final class ScanCache {
 
   /** Returns how much of a log one scan may retain. */
   long getPartitionBytes() {
-    return cluster.config().maxLogBytes() / MAX_CONCURRENT_SCANS;
+    return (cluster.config().heapLogBytes() - retainedBytes) / MAX_CONCURRENT_SCANS;
   }
 
   /** Returns how many segments a scan reads ahead. A segment is usually a quarter of its limit. */
@@ -49,10 +52,25 @@ final class ScanCache {
   void addBytes(long difference) {
     reservation.resizeTo(reservation.getByteCount() + difference);
     while (difference > 0
-        && reservation.getByteCount() > cluster.config().maxLogBytes()
+        && reservation.getByteCount() > cluster.config().heapLogBytes()
         && !loadedLogs.isEmpty()) {
       loadedLogs.getFirst().unloadPartition();
     }
+  }
+
+  /** Counts a block that stays in the heap, unless half of the memory would be in use. */
+  boolean tryRetainBytes(long byteCount) {
+    boolean fits = reservation.getByteCount() + byteCount <= cluster.config().heapLogBytes() / 2;
+    if (fits) {
+      retainedBytes += byteCount;
+      addBytes(byteCount);
+    }
+    return fits;
+  }
+
+  void releaseBytes(long byteCount) {
+    retainedBytes -= byteCount;
+    addBytes(-byteCount);
   }
 
   void addLoaded(ScannedLog log) {

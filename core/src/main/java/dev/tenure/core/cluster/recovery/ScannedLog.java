@@ -1,5 +1,6 @@
 package dev.tenure.core.cluster.recovery;
 
+import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.log.EntryWindow;
@@ -14,7 +15,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A closed log of which this node has no whole copy. A scan of its segments retains the records of
+ * A closed log that exceeds the memory, on a node whose disk cannot hold its index. A scan of its segments retains the records of
  * as many objects as fit in memory, and a request for another object causes another scan.
  *
  * <p>Invariant: an index covers the floor through the closed end for the objects of its partition,
@@ -162,10 +163,11 @@ final class ScannedLog implements TailSource {
     cluster
         .scheduler()
         .runUrgently(
-            () ->
-                LogIndex.createEmpty(0)
-                    .append(scanned.listEntries())
-                    .append(localEntries.listEntries(startOffset, endOffset)),
+            () -> {
+              var entries = new ArrayList<>(scanned.listEntries());
+              entries.addAll(localEntries.listEntries(startOffset, endOffset));
+              return LogIndex.EMPTY.addBlock(LogIndex.HeapBlock.parse(new EntryRun(0, entries)));
+            },
             index -> {
               if (!isDrained) {
                 loaded = new Loaded(index, scanned.getLastHash(), scanned.getOversizedEpochEnds());

@@ -86,7 +86,7 @@ final class SlotFence implements Cancellable {
   }
 
   void endLog(LogPoint uploaded, Verdict verdict) {
-    isOversized |= entries.getWeight() > context.config().maxLogBytes();
+    isOversized |= entries.getWeight() > context.config().heapLogBytes();
     start(uploaded, new End(verdict));
   }
 

@@ -1,5 +1,7 @@
 package dev.tenure.core.cluster.recovery;
 
+import dev.tenure.core.log.SortedBlock;
+import dev.tenure.core.log.LogIndex;
 import dev.tenure.api.Position;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.lease.Lease;
@@ -52,15 +54,17 @@ final class TailService {
 
   private final RecoveryContext context;
   private final ClusterContext cluster;
-  private final Map<IncarnationId, TailSource> closedLogs = new HashMap<>();
+  private final Map<IncarnationId, ClosedLog> closedLogs = new HashMap<>();
   private final CopyIndexer indexer;
+  private final IndexFiles files;
   private final ScanCache scanCache;
   private final TailScanner scanner;
   private final Map<IncarnationId, Set<Peer>> failedServers = new HashMap<>();
   private final Map<IncarnationId, Set<Peer>> incompleteServers = new HashMap<>();
   private final Map<IncarnationId, Boolean> isCopyCompleteByLog = new HashMap<>();
 
-  TailService(RecoveryContext context, CopyIndexer indexer) {
+  TailService(RecoveryContext context, CopyIndexer indexer, IndexFiles files) {
+    this.files = files;
     this.indexer = indexer;
     this.scanCache = new ScanCache(context.cluster());
     this.scanner = new TailScanner(context, scanCache);
@@ -77,68 +81,78 @@ final class TailService {
       Position after,
       long maxBytes,
       Consumer<TailPage> callback) {
-    getClosedLease(
-        incarnation,
-        lease ->
-            new PageFetch(lease, new PageRequest(incarnation, key, after, maxBytes), callback)
-                .requestPage());
+    var request = new PageRequest(incarnation, key, after, maxBytes);
+    getClosedLease(incarnation, lease -> new PageFetch(lease, request, callback).requestPage());
   }
 
   /** Loads the log, or its part with {@code hash}, on this node. A drained log has no records. */
   void loadIndex(Lease closed, long hash, Consumer<TailSource.Loaded> callback) {
-    if (isDrained(closed)) {
-      callback.accept(TailSource.Loaded.DRAINED);
-    } else {
-      closedLogs
-          .computeIfAbsent(closed.incarnation(), _ -> openLog(closed))
-          .loadIndex(hash, callback);
-    }
+    indexer.awaitFiles(
+        () -> {
+          if (isDrained(closed)) {
+            callback.accept(TailSource.Loaded.DRAINED);
+          } else {
+            closedLogs
+                .computeIfAbsent(closed.incarnation(), _ -> openLog(closed))
+                .loadIndex(hash, callback);
+          }
+        });
   }
 
-  /** Reads and converts a page off the loop. The page is empty if the tail is oversized. */
+  /**
+   * Reads and converts a page off the loop. The page is empty if the tail is oversized.
+   *
+   * @param retry runs in place of {@code callback} if an index file is unreadable
+   */
   private <T> void readPage(
       TailSource.Loaded loaded,
       PageRequest request,
       long stopBytes,
       Function<Optional<TailPage>, T> convert,
-      Consumer<T> callback) {
+      Consumer<T> callback,
+      Runnable retry) {
     if (loaded.oversizedEpochEnds().containsKey(request.key())) {
       // A search needs no scan, because it only asks whether a record exists.
       boolean isSearch = request.after().equals(Position.START);
       callback.accept(convert.apply(Optional.of(new TailPage(List.of(), 1)).filter(_ -> isSearch)));
       return;
     }
-    cluster
-        .scheduler()
-        .runUrgently(
-            () -> {
-              List<byte[]> records =
-                  loaded.index().getTail(request.key(), request.after(), stopBytes);
-              return convert.apply(
-                  Optional.of(
-                      TailPage.select(
-                          records, request.maxBytes(), TailPage.sumLengths(records) < stopBytes)));
-            },
-            callback);
+    Runnable onUnreadable =
+        () -> {
+          abandonFiles(request.incarnation());
+          retry.run();
+        };
+    files.readSlices(
+        loaded.index().listSlices(request.key(), request.after(), stopBytes),
+        contents ->
+            cluster
+                .scheduler()
+                .runUrgently(
+                    () ->
+                        IndexFiles.decode(
+                                () -> selectPage(loaded.index(), request, stopBytes, contents))
+                            .map(page -> convert.apply(Optional.of(page))),
+                    page -> page.ifPresentOrElse(callback, onUnreadable)));
   }
 
-  private TailSource openLog(Lease closed) {
-    long floorOffset = closed.floor().offset();
-    EntryWindow entries = context.copies().mergeEntries(closed.incarnation(), floorOffset);
-    long gapOffset = entries.findGap(floorOffset);
-    List<LogCopy> copies = context.copies().getCopies(closed.incarnation());
-    Lease.Closure closure = closed.getClosure();
-    boolean mayLackMuch =
-        gapOffset < closed.uploaded().offset()
-            || closure.finalSlot() > closure.fenceSlot()
-            || copies.isEmpty()
-            || copies.stream().anyMatch(LogCopy::hasEvictedEntries);
-    if (gapOffset < closure.endOffset() && mayLackMuch) {
-      return new ScannedLog(context, scanCache, closed, entries);
+  private static TailPage selectPage(
+      LogIndex index, PageRequest request, long stopBytes, Map<SortedBlock.Slice, byte[]> contents) {
+    List<byte[]> records = index.getTail(request.key(), request.after(), stopBytes, contents);
+    return TailPage.select(records, request.maxBytes(), TailPage.sumLengths(records) < stopBytes);
+  }
+
+  /** Another follower's files are quicker than a scan, so this copy counts as incomplete. */
+  private void abandonFiles(IncarnationId incarnation) {
+    ClosedLog log = closedLogs.get(incarnation);
+    if (log != null) {
+      cluster.events().recordEvent("index_file_unreadable");
+      isCopyCompleteByLog.put(incarnation, false);
+      log.abandonFiles();
     }
-    var log =
-        new ClosedLog(
-            context, closed, entries, indexer.getIndex(closed.incarnation(), floorOffset));
+  }
+
+  private ClosedLog openLog(Lease closed) {
+    var log = new ClosedLog(context, closed, indexer.getIndex(closed.incarnation()), files, scanCache);
     log.load();
     return log;
   }
@@ -188,16 +202,20 @@ final class TailService {
         || (log != null && log.isLoaded())
         || isCopyCompleteByLog.computeIfAbsent(
             lease.incarnation(),
-            incarnation ->
-                context.copies().getCopies(incarnation).stream()
-                    .anyMatch(
-                        copy ->
-                            copy.getEntries().findGap(floorOffset) >= lease.uploaded().offset()));
+            incarnation -> {
+              long indexedEnd = indexer.getIndex(incarnation).findGap(floorOffset);
+              return context.copies().getCopies(incarnation).stream()
+                  .anyMatch(
+                      copy -> copy.getEntries().findGap(indexedEnd) >= lease.uploaded().offset());
+            });
   }
 
-  /** The caller knows that the lease is closed, so a read that starts now shows it. */
-  private void getClosedLease(IncarnationId incarnation, Consumer<Lease> callback) {
-    context.leases().readUnlessClosed(incarnation, callback);
+  /**
+   * The caller knows that the lease is closed, so a read that starts now shows it. The callback also
+   * waits until it is known what this disk has indexed.
+   */
+  private void getClosedLease(IncarnationId incarnation, Consumer<Lease> onLease) {
+    context.leases().readUnlessClosed(incarnation, lease -> indexer.awaitFiles(() -> onLease.accept(lease)));
   }
 
   private void serve(ByteReader message, Consumer<ByteWriter> reply) {
@@ -240,7 +258,8 @@ final class TailService {
                                 request,
                                 Math.min(request.maxBytes() + 1, MAX_PAGE_BYTES),
                                 TailService::encodePage,
-                                reply)));
+                                reply,
+ () -> reply.accept(encodeKind(PageKind.LOADING)))));
           } else {
             replyIfInTime.accept(() -> reply.accept(encodeKind(PageKind.INCOMPLETE)));
           }
@@ -288,7 +307,7 @@ final class TailService {
                     request,
                     request.maxBytes() + 1,
                     Function.identity(),
-                    page -> page.ifPresentOrElse(callback, this::scanPage)));
+                    page -> page.ifPresentOrElse(callback, this::scanPage), this::requestPage));
         return;
       }
       cluster

@@ -14,13 +14,13 @@ sealed interface TailSource permits ClosedLog, ScannedLog {
    * apart from those in {@code oversizedEpochEnds}, of which it has no records.
    */
   record Loaded(LogIndex index, long lastHash, Map<ObjectKey, List<Position>> oversizedEpochEnds) {
-    static final Loaded DRAINED = new Loaded(LogIndex.createEmpty(0), Long.MAX_VALUE, Map.of());
+    static final Loaded DRAINED = new Loaded(LogIndex.EMPTY, Long.MAX_VALUE, Map.of());
   }
 
   /** Runs {@code callback} once the records for {@code hash} are loaded, which may be at once. */
   void loadIndex(long hash, Consumer<Loaded> callback);
 
-  /** Whether the whole log is in memory. */
+  /** Whether the whole log is indexed. */
   boolean isLoaded();
 
   void handleDrained();

@@ -1,5 +1,7 @@
 package dev.tenure.core.log.journal;
 
+import dev.tenure.wire.ByteWriter;
+import dev.tenure.wire.ByteReader;
 import dev.tenure.core.log.EntryRun;
 
 /**
@@ -25,10 +27,28 @@ final class Extent {
   long recordCount;
 
   Extent(FileRange range, EntryRun run) {
-    this.file = range.file();
-    this.startIndex = range.startIndex();
-    this.startOffset = run.startOffset();
+    this(range.file(), range.startIndex(), run.startOffset());
     addRun(range, run);
+  }
+
+  private Extent(JournalFile file, int startIndex, long startOffset) {
+    this.file = file;
+    this.startIndex = startIndex;
+    this.startOffset = startOffset;
+  }
+
+  static Extent read(JournalFile file, ByteReader reader) {
+    var extent = new Extent(file, reader.readInt(), reader.readVarint());
+    extent.endIndex = reader.readInt();
+    extent.endOffset = reader.readVarint();
+    extent.weight = reader.readVarint();
+    extent.recordCount = reader.readVarint();
+    return extent;
+  }
+
+  void write(ByteWriter writer) {
+    writer.writeInt(startIndex).writeVarint(startOffset).writeInt(endIndex).writeVarint(endOffset);
+    writer.writeVarint(weight).writeVarint(recordCount);
   }
 
   FileRange getRange() {

@@ -30,11 +30,15 @@ final class ExtentIndex {
     }
 
     var extent = new Extent(range, run);
+    addExtent(extent);
+    openExtent = extent;
+    return extent;
+  }
+
+  void addExtent(Extent extent) {
     int index = Collections.binarySearch(extents, extent, ORDER);
     extents.add(index < 0 ? -index - 1 : index, extent);
     extent.file.addExtent();
-    openExtent = extent;
-    return extent;
   }
 
   /** Makes the next run start a new extent. */

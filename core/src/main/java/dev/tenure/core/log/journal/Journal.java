@@ -109,6 +109,7 @@ final class Journal {
   /** Deletes obsolete files, and leaves an old file so that its entries can be deleted in time. */
   void collectGarbage() {
     files.deleteObsoleteFiles();
+    files.updateSummary(allCopies.get());
     if (relocation == null && !failing) {
       relocation = files.planRelocation(allCopies.get());
       if (relocation != null) {

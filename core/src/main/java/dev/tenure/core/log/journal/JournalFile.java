@@ -14,6 +14,7 @@ public final class JournalFile {
   private final long salt;
   private int extentCount;
   private boolean reusable;
+  private boolean hasEvictedEntries;
 
   /** {@code salt} is random and starts each frame, so that stored data cannot pass for a frame. */
   public JournalFile(long number, long salt) {
@@ -41,6 +42,14 @@ public final class JournalFile {
 
   void setReusable(boolean reusable) {
     this.reusable = reusable;
+  }
+
+  boolean hasEvictedEntries() {
+    return hasEvictedEntries;
+  }
+
+  void recordEviction() {
+    hasEvictedEntries = true;
   }
 
   long getNumber() {

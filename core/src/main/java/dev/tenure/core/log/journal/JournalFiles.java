@@ -31,6 +31,7 @@ final class JournalFiles {
   private final Disk disk;
   private final Runnable onAllocated;
   private final Consumer<Disk.Failure<?>> onFailure;
+  private final JournalSummary summary;
   private final List<JournalFile> retiredFiles;
   private final ArrayDeque<ObsoleteFile> reusableFiles = new ArrayDeque<>();
   private long nextFileNumber;
@@ -48,6 +49,7 @@ final class JournalFiles {
     this.disk = disk;
     this.onAllocated = onAllocated;
     this.onFailure = onFailure;
+    this.summary = new JournalSummary(context);
     this.retiredFiles = new ArrayList<>(content.files());
     this.nextFileNumber = content.nextFileNumber();
     this.markerFileNumber = content.markerFileNumber();
@@ -139,6 +141,10 @@ final class JournalFiles {
         .min(Comparator.comparingLong(getOldestFileNumber).thenComparingLong(LogCopy::getWeight))
         .map(copy -> new Relocation(copy, oldFiles))
         .orElse(null);
+  }
+
+  void updateSummary(List<LogCopy> copies) {
+    summary.update(retiredFiles, copies);
   }
 
   void deleteObsoleteFiles() {

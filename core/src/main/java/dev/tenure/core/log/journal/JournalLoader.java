@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Rebuilds the copies that earlier processes left in the journal. Files are read newest first,
  * because later ones tell which entries of earlier ones are trimmed. The heap gets the entries of
- * as many files as fit, and the others are only indexed.
+ * as many files as fit, and the others are only indexed. A file that the {@link JournalSummary} lists is not read, and {@link CopyReader} finds any damage of it.
  *
  * <p>Corruption may hide the last entries of any copy, so it damages them all. A later marker
  * states a copy's true end and clears that; entries that are missing below it show as a gap.
@@ -56,6 +56,7 @@ final class JournalLoader {
   private final Consumer<Content> onLoaded;
   private final Map<CopyKey, LoadedCopy> copies = new LinkedHashMap<>();
   private final List<JournalFile> readFiles = new ArrayList<>();
+  private Map<String, byte[]> summary = Map.of();
   private long nextFileNumber = 1;
   private long markerFileNumber;
 
@@ -76,16 +77,29 @@ final class JournalLoader {
         result -> {
           switch (result) {
             case Disk.Success(List<String> names) ->
-                readNextFile(
+                readFiles(
                     names.stream()
                         .flatMap(name -> JournalFile.parseName(name).stream())
                         .sorted(Comparator.comparingLong(JournalFile::getNumber).reversed())
-                        .iterator());
+                        .toList());
             case Disk.Failure<List<String>> failure -> {
               LOGGER.error("cannot list the journal, retrying: {}", failure.reason());
               context.scheduler().schedule(10 * ClusterContext.TICK_NANOS, this::load);
             }
           }
+        });
+  }
+
+  private void readFiles(List<JournalFile> files) {
+    if (files.size() <= JournalSummary.FILES_PER_WRITE) {
+      readNextFile(files.iterator());
+      return;
+    }
+    JournalSummary.load(
+        context,
+        loaded -> {
+          summary = loaded;
+          readNextFile(files.iterator());
         });
   }
 
@@ -100,6 +114,13 @@ final class JournalLoader {
 
     JournalFile file = files.next();
     nextFileNumber = Math.max(nextFileNumber, file.getNumber() + 1);
+    byte[] rows = summary.get(file.getName());
+    // A summary has no markers or commit marks, so intact later files must have stated them.
+    if (rows != null && markerFileNumber > 0 && corruptionPosition < 0) {
+      applySummary(file, rows);
+      context.scheduler().defer(() -> readNextFile(files));
+      return;
+    }
     disk.readFile(
         file.getName(),
         result -> {
@@ -110,6 +131,20 @@ final class JournalLoader {
           }
           readNextFile(files);
         });
+  }
+
+  /** A copy without a marker in the later files has been dropped. */
+  private void applySummary(JournalFile file, byte[] rows) {
+    context.events().recordEvent("journal_file_skipped");
+    readFiles.add(file);
+    file.recordEviction();
+    for (JournalSummary.Row row : JournalSummary.decodeRows(file, rows)) {
+      LoadedCopy loaded = copies.get(new CopyKey(row.incarnation(), row.copyId()));
+      if (loaded != null && row.extent().endOffset > loaded.trimmedOffset) {
+        loaded.copy.getExtents().addExtent(row.extent());
+        loaded.evictedEnd = Math.max(loaded.evictedEnd, row.extent().endOffset);
+      }
+    }
   }
 
   private void applyFile(JournalFile file, byte[] content) {
@@ -165,6 +200,7 @@ final class JournalLoader {
     Extent extent =
         loaded.copy.getExtents().addRun(range, run, context.config().journalFileBytes());
     if (isCacheFull) {
+      range.file().recordEviction();
       extent.recordCount += run.countRecords();
       loaded.evictedEnd = Math.max(loaded.evictedEnd, run.getEndOffset());
     } else {

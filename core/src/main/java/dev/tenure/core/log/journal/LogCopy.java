@@ -1,5 +1,6 @@
 package dev.tenure.core.log.journal;
 
+import java.util.function.Predicate;
 import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.log.EntryWindow;
 import dev.tenure.core.log.LogPoint;
@@ -66,26 +67,52 @@ public final class LogCopy {
 
   /** Evicts the earliest extents while the heap holds over {@code maxWeight}. */
   public void evictEntries(long maxWeight) {
-    if (entries.getWeight() <= maxWeight) {
-      return;
+    if (entries.getWeight() > maxWeight) {
+      evictExtents(_ -> entries.getWeight() > maxWeight);
     }
+  }
+
+  /** Evicts the extents that end at or below {@code offset}. */
+  public void evictEntriesBelow(long offset) {
+    evictExtents(extent -> extent.endOffset <= offset);
+  }
+
+  private void evictExtents(Predicate<Extent> condition) {
     extents.closeExtent();
     extents
         .streamExtents()
         .filter(extent -> extent.endOffset > entries.getStartOffset())
-        .takeWhile(_ -> entries.getWeight() > maxWeight)
+        .takeWhile(condition)
         .forEachOrdered(
             extent -> {
-              long startOffset = Math.max(extent.startOffset, entries.getStartOffset());
-              extent.recordCount =
-                  new EntryRun(startOffset, entries.listEntries(startOffset, extent.endOffset))
-                      .countRecords();
+              updateRecordCount(extent);
+              extent.file.recordEviction();
               entries.trimBelow(extent.endOffset);
             });
   }
 
+  /** Counts the records of {@code extent}, if the heap has any. */
+  void updateRecordCount(Extent extent) {
+    long startOffset = Math.max(extent.startOffset, entries.getStartOffset());
+    if (startOffset < extent.endOffset) {
+      extent.recordCount =
+          new EntryRun(startOffset, entries.listEntries(startOffset, extent.endOffset))
+              .countRecords();
+    }
+  }
+
   public boolean hasEvictedEntries() {
-    return findEvictedExtents(0).findAny().isPresent();
+    return hasEvictedEntries(0);
+  }
+
+  public boolean hasEvictedEntries(long fromOffset) {
+    return findEvictedExtents(fromOffset).findAny().isPresent();
+  }
+
+  /** Whether the entry at {@code offset} is only in the journal. */
+  public boolean isEvicted(long offset) {
+    return offset >= trimmedOffset
+        && findEvictedExtents(offset).findFirst().filter(extent -> extent.startOffset <= offset).isPresent();
   }
 
   public boolean isEmpty() {

@@ -1,5 +1,6 @@
 package dev.tenure.core.log.replication;
 
+import dev.tenure.core.cluster.ClusterConfig;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.lease.LeaseDirectory;
@@ -171,15 +172,18 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
 
   /** Entries that the journal has not synced cannot leave the heap. */
   public boolean hasCapacity() {
-    return entries.getWeight() < context.config().maxLogBytes() && capacity.hasCapacity();
+    return entries.getWeight() < context.config().heapLogBytes() && capacity.hasCapacity();
   }
 
   /**
    * Returns how much the objects may keep in the heap of their records that no head holds, or the
-   * maximum long while the log's fixed limit bounds them.
+   * maximum long while the log is short enough to bound them.
    */
   public long getRecordHeapBytes() {
-    return capacity.hasBacklog() ? context.config().maxLogBytes() / 4 : Long.MAX_VALUE;
+    ClusterConfig config = context.config();
+    boolean isOverdue =
+        capacity.getExcessBytes() > 0 && capacity.getRetainedBytes() > config.heapLogBytes() && config.maxLogBytes() > config.heapLogBytes();
+    return capacity.hasBacklog() || isOverdue ? config.heapLogBytes() / 4 : Long.MAX_VALUE;
   }
 
   /** Ends the incarnation, so that a recovery takes the log from the other disks. */
@@ -250,9 +254,7 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
             .orElse(Long.MAX_VALUE),
         isBucketFailing,
         copies.getSpareDiskBytes() > 0);
-    if (capacity.hasBacklog()) {
-      localCopy.evictEntries(context.config().maxLogBytes() / 4);
-    }
+    localCopy.evictEntries(getHeapLimitBytes());
     long sizeTarget =
         uploader.updateCheckpointTarget(
             Math.min(context.config().targetLogBytes(), capacity.getFollowerBytes() / 2));
@@ -278,6 +280,15 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
     }
     planEnsemble();
     reportPauseChange();
+  }
+
+  /** Without followers, the entries stay until this node has had time to index them. */
+  private long getHeapLimitBytes() {
+    long latestBytes = context.config().getLatestLogBytes();
+    if (capacity.hasBacklog()) {
+      return latestBytes / 2;
+    }
+    return ensemble.getRemotes().isEmpty() ? latestBytes * 3 / 2 : latestBytes;
   }
 
   /** A bucket outage is no exception, because it looks like the isolation of this zone (R1). */

@@ -50,6 +50,7 @@ public final class SegmentScan implements Cancellable {
   private LogPoint next;
   private long nextRequestedSlot;
   private boolean done;
+  private boolean isPaused;
 
   /**
    * Creates a scan that reads {@code window} slots at a time.
@@ -105,6 +106,16 @@ public final class SegmentScan implements Cancellable {
     done = true;
   }
 
+  /** Delivers no further segment until {@link #resume}. It still reads one window ahead. */
+  public void pause() {
+    isPaused = true;
+  }
+
+  public void resume() {
+    isPaused = false;
+    deliverSlots();
+  }
+
   private void requestSlots() {
     long endSlot = next.slot() < firstEndSlot ? firstEndSlot : next.slot() + window;
     while (!done && nextRequestedSlot < endSlot) {
@@ -134,7 +145,11 @@ public final class SegmentScan implements Cancellable {
 
   private void handleSlot(long slot, SlotContent content) {
     contentBySlot.put(slot, content);
-    while (!done && contentBySlot.containsKey(next.slot())) {
+    deliverSlots();
+  }
+
+  private void deliverSlots() {
+    while (!done && !isPaused && contentBySlot.containsKey(next.slot())) {
       switch (contentBySlot.remove(next.slot())) {
         case FreeSlot freeSlot -> finish(freeSlot);
         case Damaged damaged -> finish(damaged);

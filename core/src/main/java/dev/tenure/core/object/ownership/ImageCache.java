@@ -1,5 +1,6 @@
 package dev.tenure.core.object.ownership;
 
+import dev.tenure.core.port.TimedDisk;
 import dev.tenure.api.Position;
 import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.memory.MemoryPurpose;
@@ -66,7 +67,7 @@ public final class ImageCache {
   }
 
   private final NodeContext node;
-  private final ImageDisk disk;
+  private final TimedDisk disk;
   private final long capacityBytes;
   private final int partBytes;
 
@@ -89,7 +90,7 @@ public final class ImageCache {
 
   ImageCache(NodeContext node, long capacityBytes, int partBytes) {
     this.node = node;
-    this.disk = new ImageDisk(node);
+    this.disk = new TimedDisk(node.scheduler(), node.imageDisk());
     this.capacityBytes = capacityBytes;
     this.partBytes = partBytes;
     this.nextWriteNanos = node.scheduler().getMonotonicNanos();

@@ -1,5 +1,6 @@
 package dev.tenure.core.object.ownership;
 
+import dev.tenure.core.port.TimedDisk;
 import static java.util.Objects.requireNonNull;
 
 import dev.tenure.core.bucket.Envelope;
@@ -88,7 +89,7 @@ final class RecordSpill {
 
   private final NodeContext node;
   private final ReplicatedLog log;
-  private final ImageDisk disk;
+  private final TimedDisk disk;
   private final Reservation unwrittenMemory;
   private final ArrayDeque<SpilledRun> unwrittenRuns = new ArrayDeque<>();
   private final ArrayDeque<SpillFile> files = new ArrayDeque<>();
@@ -100,7 +101,7 @@ final class RecordSpill {
   RecordSpill(NodeContext node, ReplicatedLog log) {
     this.node = node;
     this.log = log;
-    this.disk = new ImageDisk(node);
+    this.disk = new TimedDisk(node.scheduler(), node.imageDisk());
     this.unwrittenMemory = new Reservation(node.memory().getBudget(), MemoryPurpose.LOG);
   }
 

@@ -1,8 +1,5 @@
-package dev.tenure.core.object.ownership;
+package dev.tenure.core.port;
 
-import dev.tenure.core.cluster.NodeContext;
-import dev.tenure.core.port.Cancellable;
-import dev.tenure.core.port.Disk;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,41 +8,57 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads and writes image files with a timeout. If the disk completes none of the outstanding
+ * Reads and writes the files of caches with a timeout. If the disk completes none of the outstanding
  * operations for {@link #STALL_TIMEOUT}, they all fail, and so does each new one until the disk has
  * completed them. A write that has failed this way may still create its file.
  *
  * <p>Thread: the event loop.
  */
-final class ImageDisk {
+public final class TimedDisk {
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(3);
 
-  private final NodeContext node;
+  private final Scheduler scheduler;
+  private final Disk disk;
   private final Set<Operation<?>> operations = new LinkedHashSet<>();
   private Cancellable timer = Cancellable.NONE;
   private boolean isStalled;
 
-  ImageDisk(NodeContext node) {
-    this.node = node;
+  public TimedDisk(Scheduler scheduler, Disk disk) {
+    this.scheduler = scheduler;
+    this.disk = disk;
   }
 
-  boolean isStalled() {
+  public boolean isStalled() {
     return isStalled;
   }
 
-  void readFile(String name, Consumer<Disk.Result<byte[]>> callback) {
-    submitOperation(onResult -> node.imageDisk().readFile(name, onResult), callback);
+  public void listFiles(Consumer<Disk.Result<List<String>>> callback) {
+    submitOperation(disk::listFiles, callback);
   }
 
-  void writeFile(String name, byte[] content, Consumer<Disk.Result<Disk.Done>> callback) {
-    submitOperation(onResult -> node.imageDisk().writeFile(name, content, onResult), callback);
+  public void readFile(String name, Consumer<Disk.Result<byte[]>> callback) {
+    submitOperation(onResult -> disk.readFile(name, onResult), callback);
+  }
+
+  public void readRange(
+      String name, long offset, int length, Consumer<Disk.Result<byte[]>> callback) {
+    submitOperation(onResult -> disk.readRange(name, offset, length, onResult), callback);
+  }
+
+  public void writeFile(String name, byte[] content, Consumer<Disk.Result<Disk.Done>> callback) {
+    submitOperation(onResult -> disk.writeFile(name, content, onResult), callback);
+  }
+
+  /** It follows every earlier write, also one that has timed out. */
+  public void deleteFile(String name) {
+    disk.deleteFile(name, _ -> {});
   }
 
   private <T> void submitOperation(
       Consumer<Consumer<Disk.Result<T>>> action, Consumer<Disk.Result<T>> callback) {
     var operation = new Operation<>(callback);
     if (isStalled) {
-      node.scheduler().defer(operation::reportTimeout);
+      scheduler.defer(operation::reportTimeout);
       return;
     }
     operations.add(operation);
@@ -64,7 +77,7 @@ final class ImageDisk {
   private void restartTimer() {
     timer.cancel();
     if (!operations.isEmpty() && !isStalled) {
-      timer = node.scheduler().schedule(STALL_TIMEOUT.toNanos(), this::handleTimeout);
+      timer = scheduler.schedule(STALL_TIMEOUT.toNanos(), this::handleTimeout);
     }
   }
 
