@@ -12,12 +12,11 @@ import java.time.Duration;
  *     is less, is revoked (R5)
  * @param suspicionTimeout the silence after which a peer counts as lost (R5), until its heartbeats
  *     are measured
- * @param targetLogBytes objects checkpoint so that the log above the floor stays below 1.5 times
- *     this
- * @param targetLogAge the same for the age of the oldest record above the floor
+ * @param targetLogBytes objects checkpoint so that the log above the floor has at most about this size
+ * @param targetLogAge and so that its oldest record is at most 1.5 times this old
  * @param maxLogBytes writes stop while the log above the floor exceeds this, apart from the backlog
  *     of a bucket outage
- * @param heapLogBytes the heap that one log may take. The rest of it is only on disk.
+ * @param heapLogBytes the heap that one log may take. The rest of it is only on disk. It is at most {@code maxLogBytes}.
  * @param maxFormat no higher stored format is enabled while this node is a member
  */
 public record ClusterConfig(
@@ -51,6 +50,12 @@ public record ClusterConfig(
   /** Also bounds for how long a lost bucket or a rolled-back disk can go unnoticed. */
   private static final Duration MAX_RENEWAL_INTERVAL = Duration.ofSeconds(3);
 
+  /** At the limit, three logs and two indexes take about half of the disk. */
+  private static final int DISK_DIVISOR = 8;
+
+  /** The owner's objects keep about a third of a log's target in the heap. */
+  private static final int MAX_HEAP_FACTOR = 6;
+
   /** Returns the settings of the simulation's scenarios. */
   public static ClusterConfig createDefault() {
     return create("", Duration.ofSeconds(30), Duration.ofMinutes(10), 1L << 30);
@@ -74,7 +79,21 @@ public record ClusterConfig(
         SupportedVersions.LOCAL.maxFormat());
   }
 
+  /**
+   * Lets a log exceed its heap as far as a disk of {@code diskBytes} allows, which saves
+   * checkpoints. The target stays below half of the limit, above which a log counts as a backlog.
+   */
+  public ClusterConfig withLogOnDisk(long diskBytes) {
+    long limitBytes =
+        Math.clamp(diskBytes / DISK_DIVISOR, heapLogBytes, MAX_HEAP_FACTOR * heapLogBytes);
+    return replaceLimits(limitBytes * 5 / 12, limitBytes, maxFormat);
+  }
+
   public ClusterConfig withMaxFormat(int newMaxFormat) {
+    return replaceLimits(targetLogBytes, maxLogBytes, newMaxFormat);
+  }
+
+  private ClusterConfig replaceLimits(long newTargetBytes, long newMaxBytes, int newMaxFormat) {
     return new ClusterConfig(
         applicationVersion,
         leaseDuration,
@@ -83,9 +102,9 @@ public record ClusterConfig(
         suspicionTimeout,
         segmentInterval,
         maxSegmentBytes,
-        targetLogBytes,
+        newTargetBytes,
         targetLogAge,
-        maxLogBytes,
+        newMaxBytes,
         heapLogBytes,
         journalFileBytes,
         newMaxFormat);

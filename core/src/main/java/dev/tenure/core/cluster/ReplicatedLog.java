@@ -56,7 +56,13 @@ public interface ReplicatedLog {
   /** Ends the incarnation soon. Its recovery keeps every committed record. */
   void abandonLog(String cause);
 
-  /** Objects with a record below the result should checkpoint, to keep the log short. */
+  /** Returns about how much the node's log has grown since {@code offset}. */
+  long getBytesAfter(long offset);
+
+  /** Returns the size to keep the log at, while {@code objectCount} objects have records in it. */
+  long getTargetBytes(int objectCount);
+
+  /** Objects with a record below the result should checkpoint, whatever the log's size. */
   long getCheckpointTarget();
 
   /** Reports that every record below {@code offset} is in a head whose CAS is confirmed. */

@@ -1,5 +1,8 @@
 package dev.tenure.core.shard;
 
+import static java.util.Objects.requireNonNullElse;
+import java.util.TreeMap;
+import java.util.Map;
 import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.log.LogEntry;
 import dev.tenure.core.model.IncarnationId;
@@ -25,11 +28,21 @@ final class ShardLog implements ReplicatedLog {
   /** Bounds what a shard adds while the log's loop is stalled and cannot report that it is full. */
   private static final long MAX_QUEUED_BYTES = 4 << 20;
 
+  /** A round of checkpoints costs requests for each object, so few objects need no long log. */
+  private static final long TARGET_BYTES_PER_OBJECT = 512 << 10;
+
+  private static final int MARKS_PER_TARGET = 256;
+
   private final IncarnationId incarnation;
   private final Scheduler scheduler;
   private final LogIntake intake;
   private final Runnable deferredFlush = this::flush;
   private final ByteWriter batch = new ByteWriter();
+
+  /** For some offsets from the floor on, a size that the node's log had before that batch. */
+  private final TreeMap<Long, Long> logBytesByOffset = new TreeMap<>(Map.of(0L, 0L));
+
+  private long markedBytes;
   private LogProgress progress;
   private long sentEnd;
   private long sentBarrier;
@@ -46,6 +59,10 @@ final class ShardLog implements ReplicatedLog {
 
   void setProgress(LogProgress newProgress) {
     progress = newProgress;
+    if (progress.appendedBytes() - markedBytes > progress.minTargetBytes() / MARKS_PER_TARGET) {
+      markedBytes = progress.appendedBytes();
+      logBytesByOffset.put(getAppendedEnd(), markedBytes);
+    }
   }
 
   @Override
@@ -137,7 +154,20 @@ final class ShardLog implements ReplicatedLog {
   }
 
   @Override
+  public long getBytesAfter(long offset) {
+    Map.Entry<Long, Long> mark = requireNonNullElse(logBytesByOffset.floorEntry(offset), logBytesByOffset.firstEntry());
+    return progress.appendedBytes() - mark.getValue();
+  }
+
+  @Override
+  public long getTargetBytes(int objectCount) {
+    return Math.clamp(
+        objectCount * TARGET_BYTES_PER_OBJECT, progress.minTargetBytes(), progress.maxTargetBytes());
+  }
+
+  @Override
   public void advanceFloor(long offset) {
+    logBytesByOffset.headMap(requireNonNullElse(logBytesByOffset.floorKey(offset), 0L)).clear();
     intake.submitFloor(offset);
   }
 

@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeConfig {
   private static final String NAME_PATTERN = "[A-Za-z0-9._-]{1,63}";
   private static final String NAME_RULE = "1 to 63 letters, digits, dots, underscores or hyphens";
-  private static final long MAX_LOG_BYTES = 1L << 30;
+  private static final long MAX_HEAP_LOG_BYTES = 1L << 30;
   private static final long MAX_DEFAULT_IMAGE_BYTES = 16L << 30;
   private static final int MAX_DEFAULT_HOST_LENGTH = 57;
 
@@ -232,9 +232,10 @@ public final class NodeConfig {
                 applicationVersion,
                 options.leaseDuration,
                 options.recoveryGrace,
-                // A recovering node holds about five logs at the limit, and each object its
+                // A recovering node holds this much of about five logs, and each object its
                 // records.
-                Math.min(MAX_LOG_BYTES, heapBytes / 16))
+                Math.min(MAX_HEAP_LOG_BYTES, heapBytes / 16))
+            .withLogOnDisk(diskBytes)
             .withMaxFormat(getMaxFormat()),
         ActivationConfig.create(
                 getIdleTimeout(options),

@@ -1,5 +1,7 @@
 package dev.tenure.core.log.replication;
 
+import dev.tenure.core.cluster.ClusterConfig;
+
 /**
  * Decides whether an owner's log takes more writes. While the bucket works, the log above the floor
  * has a fixed limit, which bounds a recovery. In an outage it grows for as long as the disks have
@@ -8,8 +10,9 @@ package dev.tenure.core.log.replication;
  * <p>Thread: the log's loop.
  */
 final class LogCapacity {
-  private final long maxLogBytes;
+  private final ClusterConfig config;
   private final SegmentUploader uploader;
+  private long maxLogBytes;
 
   /** The least that a follower can hold of this log. */
   private long followerBytes = Long.MAX_VALUE;
@@ -21,13 +24,21 @@ final class LogCapacity {
   private long publishingFloorBytes;
   private long publishedFloorBytes;
 
-  LogCapacity(long maxLogBytes, SegmentUploader uploader) {
-    this.maxLogBytes = maxLogBytes;
+  LogCapacity(ClusterConfig config, SegmentUploader uploader) {
+    this.config = config;
+    this.maxLogBytes = config.heapLogBytes();
     this.uploader = uploader;
   }
 
-  /** The floor moves late and in large steps after an outage, so a backlog may double meanwhile. */
-  void updateLimits(long newFollowerBytes, boolean isBucketFailing, boolean newHasDiskSpace) {
+  /**
+   * The floor moves late and in large steps after an outage, so a backlog may double meanwhile.
+   *
+   * @param isLatestFormat false while an earlier release, which loads the whole log into its heap,
+   *     may take over this disk
+   */
+  void updateLimits(
+      long newFollowerBytes, boolean isBucketFailing, boolean newHasDiskSpace, boolean isLatestFormat) {
+    maxLogBytes = newHasDiskSpace && isLatestFormat ? config.maxLogBytes() : config.heapLogBytes();
     followerBytes = newFollowerBytes;
     hasDiskSpace = newHasDiskSpace;
     long doubledBytes = 2 * getExcessBytes();
@@ -56,8 +67,25 @@ final class LogCapacity {
     return Math.max(0, getRetainedBytes() - maxLogBytes / 2);
   }
 
-  long getFollowerBytes() {
-    return followerBytes;
+  /** Returns the target size of a log that stays in the heap. */
+  long getMinTargetBytes() {
+    return getTargetBytes(config.heapLogBytes());
+  }
+
+  long getMaxTargetBytes() {
+    return getTargetBytes(maxLogBytes);
+  }
+
+  private long getTargetBytes(long limitBytes) {
+    double limitShare = (double) limitBytes / config.maxLogBytes();
+    return Math.clamp(followerBytes / 2, 1, Math.max(1, (long) (config.targetLogBytes() * limitShare)));
+  }
+
+  /** Whether more records may wait for a checkpoint than the heap should hold. */
+  boolean isOverdue() {
+    return hasBacklog()
+        || (maxLogBytes > config.heapLogBytes()
+            && getRetainedBytes() > Math.max(config.heapLogBytes(), maxLogBytes / 2));
   }
 
   /** Whether a follower would soon be full unless the lease lists the latest segments. */

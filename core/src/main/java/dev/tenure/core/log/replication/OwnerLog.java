@@ -1,6 +1,5 @@
 package dev.tenure.core.log.replication;
 
-import dev.tenure.core.cluster.ClusterConfig;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.lease.LeaseDirectory;
@@ -87,6 +86,7 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
   private long requestedBarrier;
   private long startedBarrier;
   private long completedBarrier;
+  private long tickAppendedBytes;
   private long previousTickEnd;
   private long previousTickBarrier;
   private boolean isBucketFailing;
@@ -118,7 +118,7 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
     this.entries = localCopy.getEntries();
     this.lease = new OwnLease(context, incarnation, this);
     this.uploader = new SegmentUploader(context, localCopy, this::readEntries, this);
-    this.capacity = new LogCapacity(context.config().maxLogBytes(), uploader);
+    this.capacity = new LogCapacity(context.config(), uploader);
     var local = new Replica.Local(context.localPeer(), localCopy);
     this.planner = new EnsemblePlanner(context, membership, detector, ensemble, local);
   }
@@ -180,10 +180,7 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
    * maximum long while the log is short enough to bound them.
    */
   public long getRecordHeapBytes() {
-    ClusterConfig config = context.config();
-    boolean isOverdue =
-        capacity.getExcessBytes() > 0 && capacity.getRetainedBytes() > config.heapLogBytes() && config.maxLogBytes() > config.heapLogBytes();
-    return capacity.hasBacklog() || isOverdue ? config.heapLogBytes() / 4 : Long.MAX_VALUE;
+    return capacity.isOverdue() ? context.config().heapLogBytes() / 4 : Long.MAX_VALUE;
   }
 
   /** Ends the incarnation, so that a recovery takes the log from the other disks. */
@@ -195,6 +192,19 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
 
   public long getUploadedEnd() {
     return uploader.getUploaded().offset();
+  }
+
+  /** Returns the size of all entries at the last tick, so that an append wakes no other shard. */
+  public long getAppendedBytes() {
+    return tickAppendedBytes;
+  }
+
+  public long getMinTargetBytes() {
+    return capacity.getMinTargetBytes();
+  }
+
+  public long getMaxTargetBytes() {
+    return capacity.getMaxTargetBytes();
   }
 
   public long getCheckpointTarget() {
@@ -253,11 +263,12 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
             .min()
             .orElse(Long.MAX_VALUE),
         isBucketFailing,
-        copies.getSpareDiskBytes() > 0);
+        copies.getSpareDiskBytes() > 0,
+        context.enabledFormat().isLatest());
+    tickAppendedBytes = uploader.getAppendedBytes();
     localCopy.evictEntries(getHeapLimitBytes());
-    long sizeTarget =
-        uploader.updateCheckpointTarget(
-            Math.min(context.config().targetLogBytes(), capacity.getFollowerBytes() / 2));
+    // The floor moves by whole segments, so objects that pace themselves may still fill the log.
+    long sizeTarget = uploader.updateCheckpointTarget(capacity.getMaxTargetBytes() * 5 / 4);
     // While no follower's copy reaches down to the floor, a failover would read the log from
     // segments.
     boolean lacksCompleteFollower = checkpointedEnd < planner.getFollowersStartOffset();

@@ -166,11 +166,11 @@ final class SegmentUploader {
     context.scheduler().runInBackground(() -> EncodedSegment.encode(segment), this::createSegment);
   }
 
-  /** Returns the offset below which objects should checkpoint. It is a segment boundary. */
-  long updateCheckpointTarget(long targetLogBytes) {
+  /** Returns the end of the segments that are too old, or that make the log exceed a size. */
+  long updateCheckpointTarget(long maxBytes) {
     long oldestNanos = context.getNowNanos() - context.config().targetLogAge().toNanos();
     while (!aboveTarget.isEmpty()
-        && (appendedWeight - targetWeight > targetLogBytes
+        && (appendedWeight - targetWeight > maxBytes
             || aboveTarget.getFirst().createdNanos() - oldestNanos < 0)) {
       UploadedSegment segment = aboveTarget.remove();
       targetWeight += segment.weight();

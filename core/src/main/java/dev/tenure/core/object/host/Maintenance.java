@@ -18,6 +18,12 @@ final class Maintenance<R extends ResidentObject> {
   private static final double HIGH_MEMORY_SHARE = 0.8;
   private static final double LOW_MEMORY_SHARE = 0.7;
 
+  /** By how much of the log's target size an object's checkpoint may be early. */
+  private static final double FIRST_ROUND_SPREAD = 15 / 16.0;
+
+  private static final double LATER_ROUND_SPREAD = 1 / 16.0;
+  private static final double OVERDUE_SHARE = 1.25;
+
   /** For the node. A drain must release them all. */
   private static final int MAX_KEPT_CLAIMS = 4096;
 
@@ -34,6 +40,11 @@ final class Maintenance<R extends ResidentObject> {
   private int keptClaimCount;
 
   private int visitedClaimCount;
+
+  /** The objects of the current pass that have records in the log. */
+  private int loggedObjectCount;
+
+  private long targetBytes;
 
   Maintenance(Ownership<R> ownership, ObjectMover<R> mover) {
     this.mover = mover;
@@ -52,6 +63,8 @@ final class Maintenance<R extends ResidentObject> {
     boolean mayRelease = isIdleReleaseAllowed();
     keptClaimCount = visitedClaimCount;
     visitedClaimCount = 0;
+    targetBytes = ownership.getLog().getTargetBytes(loggedObjectCount * host.node().getShardCount());
+    loggedObjectCount = 0;
     ownership.measureObjects(
         object -> maintainObject(object, mayRelease), () -> relieveMemoryPressure(onDone));
   }
@@ -60,6 +73,7 @@ final class Maintenance<R extends ResidentObject> {
     if (!object.isRunning()) {
       return;
     }
+    loggedObjectCount += object.getFirstRequiredOffset() < Long.MAX_VALUE ? 1 : 0;
     boolean isIdle = mayRelease && object.isIdle();
     if (isIdle && !mayKeepClaim(object)) {
       object.requestRelease(_ -> object.isIdle() && isIdleReleaseAllowed());
@@ -109,20 +123,34 @@ final class Maintenance<R extends ResidentObject> {
     }
   }
 
-  /**
-   * All busy objects have records in the same segment, so they would checkpoint in one burst. Each
-   * therefore lags the target by its own fraction, up to a half, of the log above the target. A
-   * full log does not grow, so its target does not move, and no object may lag it.
-   */
+  /** Objects that start together, or that an outage has held up, are spread over a whole round. */
   private boolean isCheckpointDue(ClaimedObject<R> object) {
     ReplicatedLog log = ownership.getLog();
-    long checkpointBytes = host.config().checkpointBytes();
+    long offset = object.getFirstRequiredOffset();
+    double share = offset < log.getUploadedEnd() ? (double) log.getBytesAfter(offset) / targetBytes : 0;
+    double spread = object.isCheckpointPaced() ? LATER_ROUND_SPREAD : FIRST_ROUND_SPREAD;
+    boolean isDue =
+        share >= 1 - spread * getKeyFraction(object)
+            || isBelowTarget(object, offset)
+            || object.getBufferedBytes() >= host.config().checkpointBytes();
+    if (isDue) {
+      object.setCheckpointPaced(share < OVERDUE_SHARE);
+    }
+    return isDue;
+  }
+
+  /**
+   * All busy objects have records in the same segment, so they would checkpoint in one burst. Each
+   * therefore lags the target by its own fraction, up to a half, of the batches above the target. A
+   * full log does not grow, so no object may lag then.
+   */
+  private boolean isBelowTarget(ClaimedObject<R> object, long offset) {
+    ReplicatedLog log = ownership.getLog();
     double maxAge = log.getAppendedEnd() - log.getCheckpointTarget();
     if (log.hasCapacity()) {
       maxAge *= 1 + getKeyFraction(object) / 2;
     }
-    return object.getFirstRequiredOffset() < log.getAppendedEnd() - (long) maxAge
-        || object.getBufferedBytes() >= checkpointBytes;
+    return offset < log.getAppendedEnd() - (long) maxAge;
   }
 
   /** Returns a number from 0 to 1 that is uniform over the objects. */

@@ -91,6 +91,7 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
 
   private boolean isRunning = true;
   private boolean hasStopped;
+  private boolean isCheckpointPaced;
   private boolean isAborted;
   private boolean hasEnded;
   private boolean hasBackgroundTask;
@@ -639,6 +640,15 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
 
   public long getBufferedBytes() {
     return checkpointer.getBufferedBytes();
+  }
+
+  /** Whether an earlier checkpoint has given the object its own phase among the others. */
+  public boolean isCheckpointPaced() {
+    return isCheckpointPaced;
+  }
+
+  public void setCheckpointPaced(boolean isPaced) {
+    isCheckpointPaced = isPaced;
   }
 
   public long getFirstRequiredOffset() {
