@@ -1,5 +1,6 @@
 package dev.tenure.simulation;
 
+import dev.tenure.core.log.LogIndex;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
@@ -42,6 +43,7 @@ class LogMemoryScenarioTest {
     cluster.runFor(Duration.ofSeconds(5));
     cluster.getNodes().forEach(SimulatedNode::kill);
     cluster.getFleet().setConfig(SMALL_CONFIG);
+    cluster.getNodes().forEach(LogMemoryScenarioTest::refuseIndexFiles);
     var recoveryBytes = new LongSummaryStatistics();
     var logBytes = new LongSummaryStatistics();
     for (SimulatedNode node : cluster.getNodes()) {
@@ -77,6 +79,7 @@ class LogMemoryScenarioTest {
     cluster.getNodes().forEach(SimulatedNode::kill);
     cluster.getFleet().setConfig(SMALL_CONFIG);
     cluster.getFleet().setMemoryBudgetBytes(1 << 20);
+    cluster.getNodes().forEach(LogMemoryScenarioTest::refuseIndexFiles);
     var heldBytes = new LongSummaryStatistics();
     for (SimulatedNode node : cluster.getNodes()) {
       node.setEventListener(
@@ -129,6 +132,7 @@ class LogMemoryScenarioTest {
     cluster.getFleet().setConfig(SMALL_CONFIG);
     follower.start();
     cluster.waitUntilSettled();
+    refuseIndexFiles(follower);
     var retainedCounts = new LongSummaryStatistics();
     follower.setEventListener(
         event -> {
@@ -147,6 +151,10 @@ class LogMemoryScenarioTest {
     assertThat(retainedCounts.getMax()).isZero();
   }
 
+  private static void refuseIndexFiles(SimulatedNode node) {
+    node.getDirectory().getImages().capacityBytes = 0;
+  }
+
   private static long countEntriesOnlyInIndexes(SimulatedNode node) {
     FieldSupport fields = FieldSupport.extraction();
     Object roles = fields.fieldValue("cluster.roles", Object.class, node.getCore());
@@ -155,9 +163,11 @@ class LogMemoryScenarioTest {
         .filter(copy -> logs.containsKey(copy.getIncarnation()))
         .mapToLong(
             copy ->
-                copy.getEntries().getStartOffset()
-                    - fields.fieldValue(
-                        "index.startOffset", Long.class, logs.get(copy.getIncarnation())))
+                fields.fieldValue("index", LogIndex.class, logs.get(copy.getIncarnation()))
+                    .listBlocks(LogIndex.HeapBlock.class).stream()
+                    .filter(block -> block.endOffset() <= copy.getEntries().getStartOffset())
+                    .mapToLong(block -> block.endOffset() - block.startOffset())
+                    .sum())
         .sum();
   }
 

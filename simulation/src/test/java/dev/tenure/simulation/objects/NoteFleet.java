@@ -1,5 +1,6 @@
 package dev.tenure.simulation.objects;
 
+import dev.tenure.core.cluster.ClusterConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.AccessRule;
@@ -73,13 +74,12 @@ final class NoteFleet {
   }
 
   NoteFleet(int nodeCount, ActivationConfig activation, int maxFormat) {
+    this(nodeCount, SimulationConfigs.createDefaultConfig().cluster().withMaxFormat(maxFormat), activation);
+  }
+
+  NoteFleet(int nodeCount, ClusterConfig cluster, ActivationConfig activation) {
     CoreConfig defaults = SimulationConfigs.createDefaultConfig();
-    var config =
-        new CoreConfig(
-            defaults.cluster().withMaxFormat(maxFormat),
-            activation,
-            defaults.actor(),
-            defaults.routing());
+    var config = new CoreConfig(cluster, activation, defaults.actor(), defaults.routing());
     fleet =
         new Fleet(
             world, BucketInvariant.createCheckedStore(world), config, _ -> createApplication(1));
@@ -229,7 +229,7 @@ final class NoteFleet {
     return node.getCore().getShard(id).getObjectHost().findResident(id) != null;
   }
 
-  private static InvocationResult.Answered expectAnswer(InvocationResult.Final outcome) {
+  static InvocationResult.Answered expectAnswer(InvocationResult.Final outcome) {
     assertThat(outcome).isInstanceOf(InvocationResult.Answered.class);
     return (InvocationResult.Answered) outcome;
   }

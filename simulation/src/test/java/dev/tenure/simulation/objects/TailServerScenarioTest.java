@@ -21,8 +21,8 @@ class TailServerScenarioTest {
 
   @Test
   void raisesTheFloorOnceNoFollowerHasTheStartOfTheLog() {
-    assertThat(countFailoverEvents(2, false, "log_scanned")).isPositive();
-    assertThat(countFailoverEvents(2, true, "log_scanned")).isZero();
+    assertThat(countFailoverEvents(2, false, "closed_log_read")).isPositive();
+    assertThat(countFailoverEvents(2, true, "closed_log_read")).isZero();
   }
 
   private static long countFailoverEvents(

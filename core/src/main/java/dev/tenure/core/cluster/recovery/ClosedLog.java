@@ -139,6 +139,7 @@ final class ClosedLog implements TailSource {
     boolean isLong =
         fromOffset < lease.uploaded().offset() || closure.finalSlot() > closure.fenceSlot();
     if (isLong && endTurn == null) {
+      cluster.events().recordEvent("closed_log_read");
       cache.submitScan(
           onEnded -> {
             endTurn = onEnded;

@@ -1,0 +1,239 @@
+package dev.tenure.simulation.objects;
+
+import org.assertj.core.util.introspection.FieldSupport;
+import dev.tenure.core.log.journal.CopyStore;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.object.ownership.ActivationConfig;
+import dev.tenure.core.session.endpoint.InvocationResult;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.fleet.SimulationConfigs;
+import dev.tenure.simulation.port.Volume;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Logs that are many times as long as their part of the heap, and the pace of their checkpoints. */
+class LongLogScenarioTest {
+  private static final int HEAP_LOG_BYTES = 256 << 10;
+  private static final int OBJECT_COUNT = 60;
+  private static final int VALUE_BYTES = 4000;
+
+  private final Map<ObjectId, Position> lastPositions = new LinkedHashMap<>();
+
+  @Test
+  void failoverReadsTheTailsFromIndexFiles() {
+    NoteFleet notes = writeLongLogs(3);
+    SimulatedNode owner = notes.findOwner(NoteFleet.getId(0));
+    IncarnationId log = owner.getLogStatus().incarnation();
+    assertThat(owner.getLogStatus().retainedBytes()).isGreaterThan(4L * HEAP_LOG_BYTES);
+    for (SimulatedNode node : notes.fleet.getNodes()) {
+      assertThat(getLogHeapBytes(node)).isLessThan(2L * HEAP_LOG_BYTES);
+    }
+    long writtenCount = notes.getEventCount("index_file_written");
+
+    owner.kill();
+
+    checkObjects(notes);
+    assertThat(notes.getEventCount("tail_filled_from_segments")).isZero();
+    assertThat(notes.getEventCount("log_scanned")).isZero();
+    assertThat(notes.getEventCount("index_file_written")).isEqualTo(writtenCount);
+    notes.fleet.runFor(Duration.ofMinutes(2));
+    assertThat(notes.fleet.getReadyNodes())
+        .flatMap(node -> node.getDirectory().getImages().listFiles())
+        .noneMatch(name -> name.contains(log.value().toString()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void restartReadsNeitherSegmentsNorTheWholeJournal(int nodeCount) {
+    NoteFleet notes = writeLongLogs(nodeCount);
+    long fileCount =
+        notes.fleet.getNodes().stream()
+            .mapToLong(node -> node.getDirectory().getJournal().listFiles().size())
+            .sum();
+
+    notes.fleet.getNodes().forEach(SimulatedNode::kill);
+    restartNodes(notes);
+
+    checkObjects(notes);
+    assertThat(notes.getEventCount("journal_file_skipped")).isGreaterThan(fileCount / 2);
+    assertThat(notes.getEventCount("tail_filled_from_segments")).isZero();
+    assertThat(notes.getEventCount("log_scanned")).isZero();
+  }
+
+  @Test
+  void restartWithoutIndexFilesReadsTheJournal() {
+    NoteFleet notes = writeLongLogs(1);
+    SimulatedNode node = notes.fleet.getNodes().getFirst();
+    node.kill();
+    node.getDirectory().getImages().replaceFiles(Map.of());
+
+    restartNodes(notes);
+
+    checkObjects(notes);
+    assertThat(notes.getEventCount("tail_filled_from_segments")).isZero();
+    assertThat(notes.getEventCount("log_scanned")).isZero();
+  }
+
+  @Test
+  void nodeWithoutACopyReadsTheSegmentsInOnePass() {
+    NoteFleet notes = writeLongLogs(1);
+    SimulatedNode node = notes.fleet.getNodes().getFirst();
+    node.kill();
+    node.setDirectory(notes.fleet.createDataDirectory());
+    node.start();
+    notes.fleet.runFor(Duration.ofMinutes(12));
+
+    checkObjects(notes);
+    assertThat(notes.getEventCount("tail_filled_from_segments")).isEqualTo(1);
+    assertThat(notes.getEventCount("log_scanned")).isZero();
+  }
+
+  @Test
+  void restartSurvivesDamageInTheJournalFilesThatItSkips() {
+    NoteFleet notes = writeLongLogs(1);
+    SimulatedNode node = notes.fleet.getNodes().getFirst();
+    node.kill();
+    damageFiles(node.getDirectory().getJournal(), "journal-000000000003");
+    Map<String, byte[]> caches = new LinkedHashMap<>(node.getDirectory().getImages().copyFiles());
+    caches.keySet().removeIf(name -> name.startsWith("index-"));
+    node.getDirectory().getImages().replaceFiles(caches);
+
+    restartNodes(notes);
+
+    checkObjects(notes);
+    assertThat(notes.getEventCount("journal_file_skipped")).isPositive();
+    assertThat(notes.getEventCount("journal_corrupt")).isPositive();
+    assertThat(notes.getEventCount("loss_declared")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"damaged", "deleted", "stalled"})
+  void failoverSurvivesUnreadableIndexFiles(String fault) {
+    NoteFleet notes = writeLongLogs(3);
+    for (SimulatedNode node : notes.fleet.getNodes()) {
+      Volume volume = node.getDirectory().getImages();
+      switch (fault) {
+        case "damaged" -> damageFiles(volume, "index-");
+        case "deleted" -> volume.replaceFiles(Map.of());
+        default -> volume.maxLatencyMillis = 3_600_000;
+      }
+    }
+
+    notes.findOwner(NoteFleet.getId(0)).kill();
+
+    checkObjects(notes);
+    assertThat(notes.getEventCount("index_file_unreadable")).isPositive();
+  }
+
+  @Test
+  void spreadsEachRoundOfCheckpointsOverTheWholeTarget() {
+    int targetBytes = 4 << 20;
+    NoteFleet notes = createFleet(1, targetBytes, 4L * targetBytes);
+    List<Long> counts = new ArrayList<>();
+
+    // Each step is about a quarter of the target.
+    for (int step = 0; step < 12; step++) {
+      long previousCount = countCheckpoints(notes);
+      writeRounds(notes, 4);
+      counts.add(countCheckpoints(notes) - previousCount);
+    }
+
+    assertThat(counts).allSatisfy(count -> assertThat(count).isBetween(5L, OBJECT_COUNT * 4L / 10));
+  }
+
+  /** A node's batches shrink as its code is compiled, so their count says little about bytes. */
+  @Test
+  void logStaysNearItsTargetWhenBatchesShrink() {
+    int targetBytes = 2 << 20;
+    NoteFleet notes = createFleet(1, targetBytes, 2L * targetBytes);
+    writeRounds(notes, 1);
+    SimulatedNode node = notes.fleet.getNodes().getFirst();
+    long maxBytes = 0;
+
+    for (int valueBytes : List.of(100_000, 2_000)) {
+      for (long byteCount = 0; byteCount < targetBytes; byteCount += valueBytes) {
+        notes.put(NoteFleet.getId(0), "key", "x".repeat(valueBytes));
+        notes.fleet.runFor(Duration.ofMillis(valueBytes / 100));
+        maxBytes = Math.max(maxBytes, node.getLogStatus().retainedBytes());
+      }
+    }
+
+    assertThat(maxBytes).isLessThan(targetBytes * 5L / 4);
+  }
+
+  private static NoteFleet createFleet(int nodeCount, long targetBytes, long maxBytes) {
+    return new NoteFleet(
+        nodeCount,
+        SimulationConfigs.createDefaultConfig(
+            Duration.ofMinutes(10), targetBytes, maxBytes, HEAP_LOG_BYTES).cluster(),
+        ActivationConfig.create(Duration.ofDays(1), null, 4L << 30, 0));
+  }
+
+  /** Writes 6 MB. Some objects have checkpointed, so their tails start inside the log. */
+  private NoteFleet writeLongLogs(int nodeCount) {
+    NoteFleet notes = createFleet(nodeCount, 16L << 20, 64L << 20);
+    writeRounds(notes, 24);
+    notes.fleet.runFor(Duration.ofSeconds(5));
+    return notes;
+  }
+
+  private void writeRounds(NoteFleet notes, int roundCount) {
+    for (int round = 0; round < roundCount; round++) {
+      for (ObjectId id : IntStream.range(0, OBJECT_COUNT).mapToObj(NoteFleet::getId).toList()) {
+        lastPositions.put(id, notes.put(id, "key", createValue(id)));
+        notes.fleet.runFor(Duration.ofMillis(50));
+      }
+    }
+  }
+
+  private static String createValue(ObjectId id) {
+    return id.name() + "x".repeat(VALUE_BYTES);
+  }
+
+  /** A takeover refuses a tail with a gap, so the last position stands for all writes. */
+  private void checkObjects(NoteFleet notes) {
+    lastPositions.forEach(
+        (id, position) -> {
+          InvocationResult.Final result = notes.request(id, "GET", "key", "", null);
+          assertThat(NoteFleet.expectAnswer(result).position()).isEqualTo(position);
+          assertThat(notes.get(id, "key")).isEqualTo(createValue(id));
+        });
+  }
+
+  private static void restartNodes(NoteFleet notes) {
+    notes.fleet.getNodes().forEach(SimulatedNode::start);
+    notes.fleet.runUntilSettled(NoteFleet.TIMEOUT);
+  }
+
+  private static void damageFiles(Volume volume, String prefix) {
+    Map<String, byte[]> files = volume.copyFiles();
+    files.forEach(
+        (name, content) -> {
+          if (name.startsWith(prefix)) {
+            content[content.length / 2] ^= 1;
+          }
+        });
+    volume.replaceFiles(files);
+  }
+
+  private static long countCheckpoints(NoteFleet notes) {
+    return notes.getEventCount("checkpoint") + notes.getEventCount("checkpoint_with_snapshot");
+  }
+
+  private static long getLogHeapBytes(SimulatedNode node) {
+    return FieldSupport.extraction()
+        .fieldValue("cluster.roles.copies", CopyStore.class, node.getCore())
+        .getWeight();
+  }
+}
