@@ -35,7 +35,7 @@ import dev.tenure.harness.bench.BenchCommand;
 import dev.tenure.harness.bench.BenchMergeCommand;
 import dev.tenure.harness.fault.FaultRunCommand;
 import dev.tenure.harness.interfaces.InterfaceBenchCommand;
-import dev.tenure.harness.measure.ColdOpenCommand;
+import dev.tenure.harness.measure.OpenCommand;
 import dev.tenure.harness.measure.DeployBenchCommand;
 import dev.tenure.harness.measure.LocalBenchCommand;
 import dev.tenure.harness.measure.RecordClassesCommand;
@@ -146,7 +146,7 @@ public final class Main {
         BenchMergeCommand.class,
         LocalBenchCommand.class,
         RelayCommand.class,
-        ColdOpenCommand.class,
+        OpenCommand.class,
         RestartBenchCommand.class,
         DeployBenchCommand.class,
         RecordClassesCommand.class,

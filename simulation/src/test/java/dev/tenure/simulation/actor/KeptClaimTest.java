@@ -1,5 +1,6 @@
 package dev.tenure.simulation.actor;
 
+import java.util.LinkedHashMap;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -55,6 +56,25 @@ class KeptClaimTest {
     objects.runFor(AFTER_IDLE_TIMEOUT);
 
     assertThat(countOwned(ids)).isBetween(3L, 3L * 8);
+  }
+
+  @Test
+  void keepsTheClaimOfAnObjectThatIsEvicted() {
+    objects = startFleet(8 << 20);
+    var positions = new LinkedHashMap<ObjectId, Position>();
+    for (int index = 0; objects.getEventCount("object_hibernated") == 0; index++) {
+      assertThat(objects.getEventCount("object_released")).isZero();
+      var id = new ObjectId("test", "large-" + index);
+      positions.put(id, objects.post(id, "fill p 900000").position());
+      objects.runFor(Duration.ofMillis(400));
+    }
+    assertThat(positions).as("the objects written before any idle timeout").hasSizeLessThan(24);
+
+    objects.runFor(Duration.ofSeconds(1));
+
+    positions.forEach((id, last) -> assertThat(objects.get(id, "get").position()).isEqualTo(last));
+    assertThat(objects.getEventCount("object_claimed")).isEqualTo(positions.size());
+    assertThat(objects.getEventCount("image_used")).isPositive();
   }
 
   @Test

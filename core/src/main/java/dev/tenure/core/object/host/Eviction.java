@@ -1,5 +1,6 @@
 package dev.tenure.core.object.host;
 
+import java.util.function.Predicate;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.object.ownership.ClaimedObject;
@@ -13,8 +14,8 @@ import java.util.stream.Stream;
 
 /**
  * One pass that frees memory, longest idle object first. An object with connections keeps its
- * claim. So does one with undelivered messages, whose target may not fit beside its state. Kept
- * claims go last, because each frees little.
+ * claim. So does one with undelivered messages, whose target may not fit beside its state, and an idle
+ * one within the bound on kept claims. Those are released last, because each frees little.
  *
  * <p>Thread: the shard.
  */
@@ -30,9 +31,12 @@ final class Eviction<R extends ResidentObject> {
   private final ObjectMover<R> mover;
   private final PriorityQueue<Candidate<R>> candidates =
       new PriorityQueue<>(Comparator.comparingLong(candidate -> -candidate.idleNanos()));
+  private final Predicate<ClaimedObject<R>> keepClaim;
   private double excessBytes;
 
-  Eviction(Ownership<R> ownership, ObjectMover<R> mover, double excessBytes) {
+  /** {@code keepClaim} tries to drop only the state of an object without connections. */
+  Eviction(Ownership<R> ownership, ObjectMover<R> mover, Predicate<ClaimedObject<R>> keepClaim, double excessBytes) {
+    this.keepClaim = keepClaim;
     this.ownership = ownership;
     this.mover = mover;
     this.excessBytes = excessBytes;
@@ -59,7 +63,7 @@ final class Eviction<R extends ResidentObject> {
     if (!object.isRunning()) {
       excessBytes -= object.getMemoryBytes();
     } else if (isIdle(object)) {
-      long idleNanos = object.isKeptClaim() ? 0 : object.getResident().getStateIdleNanos();
+      long idleNanos = object.isHibernatingWithoutConnections() ? 0 : object.getResident().getStateIdleNanos();
       candidates.add(new Candidate<>(object, idleNanos));
     }
   }
@@ -70,7 +74,9 @@ final class Eviction<R extends ResidentObject> {
     }
     long byteCount = object.getMemoryBytes();
     if (object.getResident().getConnectionCount() == 0 && !keepsSender(object.getResident())) {
-      object.requestRelease(_ -> isIdle(object));
+      if (!keepClaim.test(object)) {
+        object.requestRelease(_ -> isIdle(object));
+      }
       excessBytes -= byteCount;
     } else if (object.tryHibernate()) {
       object.requestCheckpoint();

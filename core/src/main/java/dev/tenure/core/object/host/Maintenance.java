@@ -83,7 +83,7 @@ final class Maintenance<R extends ResidentObject> {
     } else if (isIdle && object.tryHibernate()) {
       keptClaimCount++;
     }
-    visitedClaimCount += object.isKeptClaim() ? 1 : 0;
+    visitedClaimCount += object.isHibernatingWithoutConnections() ? 1 : 0;
   }
 
   /**
@@ -97,6 +97,17 @@ final class Maintenance<R extends ResidentObject> {
         && object.getResident().getIdleNanos() < claimNanos - getKeyFraction(object) * keptNanos / 4
         && object.getLastPosition().sequence() > 0
         && (object.isHibernating() || keptClaimCount < maxKeptClaimCount);
+  }
+
+  /** Replaces the state with an image. The records leave memory with the checkpoint. */
+  private boolean tryKeepClaim(ClaimedObject<R> object) {
+    if (!mayKeepClaim(object) || object.isSnapshotDue() || !object.tryHibernate()) {
+      return false;
+    }
+    keptClaimCount++;
+    visitedClaimCount++;
+    object.requestCheckpoint();
+    return true;
   }
 
   private void relieveMemoryPressure(Runnable onDone) {
@@ -117,7 +128,7 @@ final class Maintenance<R extends ResidentObject> {
     }
     if (excessBytes > 0) {
       // What a shard cannot free remains an excess in the others' next pass.
-      new Eviction<>(ownership, mover, excessBytes / host.node().getShardCount()).start(onDone);
+      new Eviction<>(ownership, mover, this::tryKeepClaim, excessBytes / host.node().getShardCount()).start(onDone);
     } else {
       onDone.run();
     }

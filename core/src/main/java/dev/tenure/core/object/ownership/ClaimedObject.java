@@ -598,6 +598,15 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
     return isHibernating() && isRunning && isIdle();
   }
 
+  public boolean isHibernatingWithoutConnections() {
+    return isHibernating() && isRunning && getResident().getConnectionCount() == 0;
+  }
+
+  /** Whether the next checkpoint needs the state. */
+  public boolean isSnapshotDue() {
+    return checkpointer.isSnapshotDue();
+  }
+
   public boolean hasRunningCommand() {
     for (long deadlineNanos : commandDeadlines) {
       if (deadlineNanos - host.scheduler().getMonotonicNanos() > 0) {

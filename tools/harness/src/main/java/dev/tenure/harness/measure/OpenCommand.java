@@ -1,5 +1,6 @@
 package dev.tenure.harness.measure;
 
+import dev.tenure.wire.ServerFrame;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.client.ObjectConnection;
@@ -21,7 +22,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
@@ -33,10 +33,13 @@ import picocli.CommandLine.Option;
 @Command(
     name = "bench-open",
     description =
-        "Starts a local cluster, and times the opening of boards that only the bucket has.")
-public final class ColdOpenCommand implements Callable<Integer> {
+        "Starts a local cluster, and times the opening of boards that are not in memory.")
+public final class OpenCommand implements Callable<Integer> {
   private static final int SHAPE_BYTES = 1000;
   private static final int MAX_PENDING_WRITES = 2000;
+
+  /** Nanoseconds until the object has answered, and until its whole state has arrived. */
+  private record Timings(Histogram opened, Histogram synced) {}
 
   @Option(names = "--shapes", description = "Shapes of 1 kB on each board. Default: 1000.")
   private int shapeCount = 1000;
@@ -46,6 +49,11 @@ public final class ColdOpenCommand implements Callable<Integer> {
       description = "Timed openings, after a quarter as many untimed ones. Default: 200.")
   private int boardCount = 200;
 
+  @Option(
+      names = "--warm",
+      description = "Reopen boards that have left memory. Default: only the bucket has them.")
+  private boolean isWarm;
+
   @Mixin private final BenchClusterOptions clusterOptions = new BenchClusterOptions();
 
   @Override
@@ -54,28 +62,58 @@ public final class ColdOpenCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--shapes and --boards must be at least 1");
     }
     int firstIndex = -Math.ceilDiv(boardCount, 4);
-    var latencies = new Histogram(3);
     Path directory = clusterOptions.createRunDirectory();
-    try (LocalCluster cluster = clusterOptions.startCluster(new ClusterOptions(directory));
+    var options = new ClusterOptions(directory);
+    if (isWarm) {
+      options.addNodeArguments("--idle-timeout", "2s", "--claim-timeout", "1h");
+    }
+    var timings = new Timings(new Histogram(3), new Histogram(3));
+    try (LocalCluster cluster = clusterOptions.startCluster(options);
         TenureClient client = TenureClient.builder(cluster.getNodeUrls()).build()) {
       IntStream.range(firstIndex, boardCount).forEach(index -> fillBoard(client, index));
-      cluster.getNodes().forEach(LocalNode::terminate);
-      cluster.getNodes().forEach(LocalNode::wipeDisk);
-      cluster.startStoppedNodes();
-      clusterOptions.prepareCluster(cluster);
-      IntStream.range(firstIndex, 0).forEach(index -> openBoard(client, index));
-      IntStream.range(0, boardCount)
-          .forEach(index -> latencies.recordValue(openBoard(client, index)));
+      if (isWarm) {
+        waitForImages(cluster, boardCount - firstIndex);
+      } else {
+        cluster.getNodes().forEach(LocalNode::terminate);
+        cluster.getNodes().forEach(LocalNode::wipeDisk);
+        cluster.startStoppedNodes();
+        clusterOptions.prepareCluster(cluster);
+      }
+      IntStream.range(firstIndex, 0).forEach(index -> openBoard(client, index, timings));
+      timings.opened.reset();
+      timings.synced.reset();
+      IntStream.range(0, boardCount).forEach(index -> openBoard(client, index, timings));
     }
     System.out.printf(
-        "%d cold openings of %d kB: p50/p99/max %d/%d/%d ms%n",
+        "%d %s openings of %d kB, p50/p99/max: open after %s, whole state after %s%n",
         boardCount,
+        isWarm ? "warm" : "cold",
         shapeCount,
-        latencies.getValueAtPercentile(50),
-        latencies.getValueAtPercentile(99),
-        latencies.getMaxValue());
+        formatMillis(timings.opened),
+        formatMillis(timings.synced));
     Directories.deleteRecursively(directory);
     return 0;
+  }
+
+  private static String formatMillis(Histogram nanos) {
+    return "%.1f/%.1f/%.1f ms"
+        .formatted(
+            nanos.getValueAtPercentile(50) / 1e6,
+            nanos.getValueAtPercentile(99) / 1e6,
+            nanos.getMaxValue() / 1e6);
+  }
+
+  private static void waitForImages(LocalCluster cluster, int count) {
+    Polling.waitUntil(
+        count + " boards have left memory",
+        Duration.ofMinutes(5),
+        () ->
+            sumMetric(cluster, "tenure_events_total{event=\"object_hibernated\"") >= count
+                && sumMetric(cluster, "tenure_memory_reserved_bytes{purpose=\"image\"") == 0);
+  }
+
+  private static double sumMetric(LocalCluster cluster, String prefix) {
+    return cluster.getNodes().stream().mapToDouble(node -> node.sumMetric(prefix)).sum();
   }
 
   private void fillBoard(TenureClient client, int boardIndex) {
@@ -99,11 +137,17 @@ public final class ColdOpenCommand implements Callable<Integer> {
     }
   }
 
-  /** Returns the milliseconds until the whole state has arrived, and then checks it. */
-  private long openBoard(TenureClient client, int boardIndex) {
+  /** Times one opening, and then checks the state. */
+  private void openBoard(TenureClient client, int boardIndex, Timings timings) {
+    var openedNanos = new AtomicLong();
     var syncedNanos = new AtomicLong();
     var listener =
         new ObjectListener() {
+          @Override
+          public void onAttached(ServerFrame.Welcome welcome) {
+            openedNanos.compareAndSet(0, System.nanoTime());
+          }
+
           @Override
           public void onSynced(String prefix, Position position) {
             if (prefix.equals(BoardMessages.SHAPE_PREFIX)) {
@@ -127,7 +171,8 @@ public final class ColdOpenCommand implements Callable<Integer> {
         }
       }
     }
-    return TimeUnit.NANOSECONDS.toMillis(syncedNanos.get() - startNanos);
+    timings.opened.recordValue(openedNanos.get() - startNanos);
+    timings.synced.recordValue(syncedNanos.get() - startNanos);
   }
 
   private static ObjectId createBoardId(int boardIndex) {
