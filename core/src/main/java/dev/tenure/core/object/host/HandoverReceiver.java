@@ -137,7 +137,7 @@ final class HandoverReceiver<R extends ResidentObject> {
         };
     if (prepare.target().equals(ownership.getLog().getIncarnation())
         && hasSchemaVersion(objectId, prepare.head().schemaVersion())) {
-      move.prepare(ownership.getLoader(), ObjectKey.of(objectId), prepare.head(), onLoaded);
+      move.prepare(ownership, ObjectKey.of(objectId), prepare.head(), onLoaded);
     } else {
       onLoaded.accept(false);
     }

@@ -255,7 +255,7 @@ public final class Activation<R extends ResidentObject> {
       if (owner != null) {
         IncomingMove move = takeIncomingMove();
         if (move != null && move.isTransferredBy(head)) {
-          startTransferred(stored);
+          startTransferred(stored, move);
           return;
         }
         host.recordEvent("late_claim");
@@ -326,14 +326,14 @@ public final class Activation<R extends ResidentObject> {
   }
 
   /** Starts the epoch that the previous owner has claimed for this incarnation (R19). */
-  private void startTransferred(StoredHead stored) {
+  private void startTransferred(StoredHead stored, IncomingMove move) {
     isClaiming = true;
     host.recordEvent("object_transferred");
     Pending<HistoryResult<StateSnapshot>> loaded =
         loadState(new History(key, stored.head().manifest()));
     confirmHead(
         stored.head(),
-        host.witnesses().prefetchWitness(key, witness),
+        move.getWitness(),
         () -> loaded.await(state -> finish(stored, state)));
   }
 

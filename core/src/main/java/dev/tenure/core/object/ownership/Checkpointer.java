@@ -1,5 +1,6 @@
 package dev.tenure.core.object.ownership;
 
+import java.util.concurrent.TimeUnit;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.memory.MemoryBudget;
@@ -51,6 +52,7 @@ import org.slf4j.LoggerFactory;
 final class Checkpointer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Checkpointer.class);
   private static final long NO_OFFSET = Long.MAX_VALUE;
+  private static final long TRANSFER_WITNESS_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   /**
    * What one checkpoint does beyond adding the records.
@@ -463,11 +465,22 @@ final class Checkpointer {
     Manifest before = previous.manifest();
     if (mayDropBlobs(before, head)) {
       storeWitness(HeadWitness.createForCollection(head), () -> deleteDroppedBlobs(before, head));
+    } else if (head.epoch() > previous.epoch()) {
+      storeWitnessAfterTarget(head);
     } else if (mayDeferWitness(previous, head)) {
       unwitnessedOffset = lastUploadingOffset;
     } else {
       storeWitness(HeadWitness.of(head), () -> {});
     }
+  }
+
+  /** The target of a transfer starts only after its own CAS of the witness, which this would fail. */
+  private void storeWitnessAfterTarget(Head head) {
+    Runnable releaseFloor = ownership.holdFloor(getFirstRequiredOffset());
+    HostContext<?> host = ownership.getHost();
+    host.scheduler()
+        .schedule(
+            TRANSFER_WITNESS_DELAY_NANOS, () -> host.witnesses().recordHead(objectKey, head, releaseFloor));
   }
 
   private static boolean mayDropBlobs(Manifest before, Head head) {

@@ -1,5 +1,8 @@
 package dev.tenure.core.object.ownership;
 
+import java.util.Optional;
+import dev.tenure.core.port.Bucket;
+import dev.tenure.core.model.Pending;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.storage.history.Head;
@@ -36,6 +39,7 @@ public final class IncomingMove {
   private @Nullable SnapshotDecoder decoder = new SnapshotDecoder();
 
   private @Nullable StateSnapshot state;
+  private Pending<Optional<Bucket.Found>> witness = new Pending<>();
   private long senderEpoch = NOT_PREPARED;
 
   public IncomingMove(long offerId, LoadMemory memory, HistoryStore store) {
@@ -55,6 +59,11 @@ public final class IncomingMove {
   /** Returns the state at the head of the last {@link #prepare}, or null unless that succeeded. */
   @Nullable StateSnapshot findPreparedState() {
     return isPrepared() ? state : null;
+  }
+
+  /** Returns the read that the last {@link #prepare} has made, so that no client waits for it. */
+  Pending<Optional<Bucket.Found>> getWitness() {
+    return witness;
   }
 
   public boolean isPrepared() {
@@ -77,14 +86,16 @@ public final class IncomingMove {
    * Loads the state at {@code head}, which the sender wrote after the offer was accepted. Without a
    * complete copy, it loads an image or reads the bucket.
    */
-  public void prepare(StateLoader loader, ObjectKey key, Head head, Consumer<Boolean> callback) {
+  public void prepare(Ownership<?> ownership, ObjectKey key, Head head, Consumer<Boolean> onPrepared) {
+    witness = ownership.getHost().witnesses().prefetchWitness(key, null);
+    Consumer<Boolean> callback = isLoaded -> witness.await(_ -> onPrepared.accept(isLoaded));
     queue.submit(
         onEnded -> {
           StateSnapshot base =
               decoder != null && decoder.isComplete() ? decoder.getSnapshot() : state;
           decoder = null;
           senderEpoch = NOT_PREPARED;
-          loader.loadState(
+          ownership.getLoader().loadState(
               new History(key, head.manifest()),
               base,
               memory,
