@@ -15,27 +15,40 @@ Both runs were short of CPU, and objects changed their epoch in them. Their buil
 
 ## Checkpoints half as often: withdrawn
 
-One run at the full 75,000 writes/s stalled for 4 s at second 98, which is when the log would reach 1 GiB if its floor had not moved. The cause is a guess, and that host was disturbed:
-an object's lag counts batches, not bytes, and the batches of a warm-up are larger. The lag can then exceed the remaining quarter, and all objects checkpoint at once while writes wait.
-The scaled runs were too noisy to show it. The target is back at a quarter until the lag is measured in bytes. What follows describes the withdrawn change.
+The first attempt doubled the target to half of the log's limit of 1 GiB. One run at 75,000 writes/s then stalled for 4 s at second 98, which is when the log reaches 1 GiB if its floor never moves.
+An object lagged the target by up to half as many batches as lay above it. A cold or starved node writes fewer and larger batches, so that lag could cover more than the remaining half
+of the limit. At the limit all objects checkpointed at once, while writes waited. This follows from the rule and the time; that run kept no trace, and its host was disturbed.
 
-The target was a quarter of the log's limit, and the rest was room for an outage. That backlog is now on disk, so the target is a half, and the objects' lags take the log
-to three quarters. The limit stays, and with it the worst-case heap.
+## A longer log, paced by bytes
 
-An object with 512 KiB of tail waits half as long, so it checkpoints as before, and its takeover transfers what it did. A smaller tail doubles, to 512 KiB at most.
-A dead node's tails together are up to twice as large, and so are the journal that a restart reads and the heap of the logs: about 2.6 GiB of 16. These are estimates.
+A board of `whiteboard` writes in bursts, about once in 53 s. With a checkpoint T seconds after its earliest record, that is about 267 / (T + 45) heads for 1,000 writes, nearly as many chunks,
+and 0.3 snapshots. The goal needs T = 250 s, or 2.5 GiB of log at 25,000 writes/s, which the [index on disk](log-index-on-disk.md) allows.
 
-| Rejected | Why |
+| Option | Result |
 |---|---|
-| A fixed cap of 1 MiB on a tail | The busiest boards would write small chunks, of which eight force a snapshot of the whole state. |
-| A limit of 4 GiB | It would about reach the goal. But followers answer a failover from their heap, and the fallback scans segments. It needs tails that are read from the journal. |
+| Heads that hold 512 KiB of records, and T = 160 s | The same count by that estimate, but a claim uploads as much, and the heads stay in the heap. Not built. |
+| A fixed phase for each object | Even by construction, but a deferred witness then holds its record for two rounds, which doubles the log. |
+| A fixed target of 2.5 GiB | A node with a few busy objects would write index files, and save nothing. |
+| 512 KiB for each object with records, from 427 MiB to 2.5 GiB | Chosen. The requests for each byte written are then the same at any number of objects. |
+
+An object is due when the log has grown by the target since its earliest record. Its first checkpoint is early by its own fraction, so the first round has the pace of the later ones.
+Removing the target in whole segments was a mistake that two random seeds showed: the floor moves by segments, so a log could fill while no object was due. It is back, at 1.25 targets.
+
+| For 1,000 writes, at a sixteenth, seconds 300 to 440 | Heads | History | Witnesses | Wake-ups | Total |
+|---|---|---|---|---|---|
+| With a 2 s debounce alarm on each board, one run | 1.04 | 0.95 | 0.18 | 0.13 | 3.44 |
+
+Leases, segments and listings are 1.11 of that total, and an estimated 0.2 at the full size, which gives 2.5. The benchmark reopens boards whose claims are kept.
+A service that opens other boards each time pays four PUTs for each, about 1.3 more.
+
+The cost is in a failover: a board's tail grows from an estimated 20 kB to 120 kB, which its claim uploads.
 
 ## Idle objects keep their claim
 
 Hibernation already kept a claim and wrote an image, for objects with sockets on a full node. Idle objects now use it after their checkpoint, which may need the state for a snapshot.
 
 The bound of 4,096 claims a node follows from the drain: each takes two PUTs, 64 at a time, which is an estimated 6 s. At the bound new idle objects are released, not the oldest claims.
-That needs no ordering, and the releases come at the pace of the arrivals. Boards of `whiteboard` have sockets, so this changes its count little.
+An eviction keeps the claim too, unless a snapshot is due. That needs no ordering, and the releases come at the pace of the arrivals. Boards of `whiteboard` have sockets, so this changes its count little.
 
 ## The witness: the log is the evidence
 
@@ -65,3 +78,15 @@ If the repair of a damaged segment gives up all of an object's records, no drain
 closed the log, and writes the entries. A late entry for every such object, as a backstop, would have cost PUTs all the time and still have delayed the alarms.
 
 Indexing a running object's alarms minutes late was simpler, but would delay them by as much after a crash.
+
+## A move's witness
+
+The deferral changed the draws of `MoveStallTest`, whose slowest stall then exceeded its bound. That was no regression: seeds 1 to 6 failed four times without the deferral, and three times with it.
+The stall held a GET of the witness, and the sender's write of it often made the target read and write again.
+
+| Virtual time, seeds 1 to 6 | Median, ms | Slowest, ms |
+|---|---|---|
+| Without the deferral | 136 to 152 | 230 to 308 |
+| With it | 118 to 144 | 196 to 392 |
+| The sender writes its witness 300 ms later | 118 to 132 | 226 to 328 |
+| And the target reads it before the stop | 88 to 98 | 124 to 230 |

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * incarnations that have ended, which this class counts. It writes those of live ones itself.
  */
 final class LateClaims {
+  private static final int ATTEMPT_COUNT = 10;
+  private static final long ATTEMPT_INTERVAL_NANOS = 200_000_000;
+
   private final Fleet fleet;
   private final Checker checker;
 
@@ -26,8 +29,17 @@ final class LateClaims {
     fleet.getBucket().addObserver(this::countClaimOfEndedIncarnation);
   }
 
-  /** Claims every released object for the incarnation of {@code node}, without its knowledge. */
+  /**
+   * Claims every released object for the incarnation of {@code node}, without its knowledge. Busy
+   * objects are released only briefly, so it looks several times.
+   */
   void landClaims(SimulatedNode node) {
+    for (int index = 0; index < ATTEMPT_COUNT; index++) {
+      fleet.getWorld().schedule(index * ATTEMPT_INTERVAL_NANOS, () -> claimReleasedObjects(node));
+    }
+  }
+
+  private void claimReleasedObjects(SimulatedNode node) {
     for (ObjectId objectId : checker.getObjectIds()) {
       Head head = checker.readHead(objectId);
       if (node.isReady() && head.id() != null && head.owner() == null) {

@@ -1,5 +1,8 @@
 package dev.tenure.simulation.actor;
 
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.api.ObjectId;
+import java.util.stream.IntStream;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -133,10 +136,15 @@ class LostHeadTest extends DamageFixture {
     Position lost = objects.post(FIRST, "put a lost").position();
     SimulatedNode owner = objects.findOwner(FIRST);
     var hello = new ClientFrame.Hello("client", "", Position.START, 0, 0, List.of());
-    new TestSocket(objects, owner, FIRST, hello).send("put b lost");
+    var writer = new TestSocket(objects, owner, FIRST, hello);
+    writer.send("put b lost");
+    // If it reattached before the owner's report, it would add one of its own.
+    writer.disconnect();
     deleteKeys(HEAD_KEY);
     SimulatedNode other = objects.fleet.addNode("zone-0");
     objects.waitUntilSettled();
+    // Its search opens the connection, whose handshake with a paused owner could time out.
+    new TestSocket(objects, other, findObjectOnSameShards(), hello).send("put c other");
     deleteKeys(HeadWitness.PREFIX);
     Runnable resume = owner.suspend(false);
     new TestSocket(objects, other, FIRST, hello).send("put c new");
@@ -264,5 +272,14 @@ class LostHeadTest extends DamageFixture {
     objects.fleet.getNodes().forEach(SimulatedNode::kill);
     objects.fleet.getNodes().forEach(SimulatedNode::start);
     objects.waitUntilSettled();
+  }
+
+  /** Returns an object that shares a shard with {@code FIRST} on any node of up to 8 shards. */
+  private static ObjectId findObjectOnSameShards() {
+    return IntStream.iterate(0, index -> index + 1)
+        .mapToObj(index -> new ObjectId("test", "other-" + index))
+        .filter(id -> ObjectKey.of(id).getShardIndex(840) == KEY.getShardIndex(840))
+        .findFirst()
+        .orElseThrow();
   }
 }
