@@ -41,3 +41,11 @@ Spill files need no durability. They are deleted as the floor passes, and a fail
 
 - Trimming uploaded entries seemed enough for small followers. In an outage nothing is uploaded, so that path is deleted.
 - The log's size was first taken from the extents. A partly trimmed extent counts whole, which could hold a small log above its limit for good; the uploader's exact sums decide.
+
+## The 75-minute outage
+
+`fault-run outage --outage 75m --nodes 4 --direct-sockets --rate 1000`, with heaps of 3 GiB, passed in its one full run: 4,591,653 confirmed writes, no violation, and all 467 boards in the bucket equal to their
+confirmed writes after every disk was wiped. One node and its disk were lost two minutes before the end. The survivors' backlogs were 380 to 490 MiB each, against a log limit of 192 MiB, and were in segments 232 s after the outage.
+The lost node's boards waited 281 s in all.
+
+All processes shared two CPUs of a busy machine from minute 15 on, so the times say little. The build preceded the [index on disk](log-index-on-disk.md), which replaces the first two items under "What remains slow".
