@@ -41,7 +41,10 @@ Removing the target in whole segments was a mistake that two random seeds showed
 Leases, segments and listings are 1.11 of that total, and an estimated 0.2 at the full size, which gives 2.5. The benchmark reopens boards whose claims are kept.
 A service that opens other boards each time pays four PUTs for each, about 1.3 more.
 
-The cost is in a failover: a board's tail grows from an estimated 20 kB to 120 kB, which its claim uploads.
+**The long log is behind `--long-log`, and off by default.** One run of `whiteboard-partitioned` with it, at 75,000 writes/s and from second 230 to 275, made 2.26 PUTs and LISTs for 1,000 writes.
+Its confirm p99 was 21 ms, and most seconds were above 15 ms, where earlier runs with the short log had 8 and 12 ms on quiet hosts. It had no paired run. The log's loop was late by 10 ms at p99.
+One cause is removed but not timed again: each eviction counted the records of 32 MiB on that loop. The other suspects are 50 MB/s more on the shared disk, and a heap that still grew.
+A board's tail also grows from an estimated 20 kB to 120 kB, which its claim uploads in a failover, and that has not been timed. Latency is the main job, so the default should change only after both are measured.
 
 ## Idle objects keep their claim
 

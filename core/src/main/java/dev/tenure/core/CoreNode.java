@@ -1,6 +1,5 @@
 package dev.tenure.core;
 
-import dev.tenure.core.port.TimedDisk;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.BucketClient.Urgency;
@@ -21,6 +20,7 @@ import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.LoopBound;
 import dev.tenure.core.port.Ports;
 import dev.tenure.core.port.ShardPorts;
+import dev.tenure.core.port.TimedDisk;
 import dev.tenure.core.session.routing.Router;
 import dev.tenure.core.shard.NodeServices;
 import dev.tenure.core.shard.Shard;

@@ -1,11 +1,11 @@
 package dev.tenure.simulation;
 
-import dev.tenure.core.log.LogIndex;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.CoreConfig;
+import dev.tenure.core.log.LogIndex;
 import dev.tenure.core.log.journal.CopyStore;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.simulation.check.Command;
@@ -163,8 +163,10 @@ class LogMemoryScenarioTest {
         .filter(copy -> logs.containsKey(copy.getIncarnation()))
         .mapToLong(
             copy ->
-                fields.fieldValue("index", LogIndex.class, logs.get(copy.getIncarnation()))
-                    .listBlocks(LogIndex.HeapBlock.class).stream()
+                fields
+                    .fieldValue("index", LogIndex.class, logs.get(copy.getIncarnation()))
+                    .listBlocks(LogIndex.HeapBlock.class)
+                    .stream()
                     .filter(block -> block.endOffset() <= copy.getEntries().getStartOffset())
                     .mapToLong(block -> block.endOffset() - block.startOffset())
                     .sum())

@@ -12,11 +12,13 @@ import java.time.Duration;
  *     is less, is revoked (R5)
  * @param suspicionTimeout the silence after which a peer counts as lost (R5), until its heartbeats
  *     are measured
- * @param targetLogBytes objects checkpoint so that the log above the floor has at most about this size
+ * @param targetLogBytes objects checkpoint so that the log above the floor has at most about this
+ *     size
  * @param targetLogAge and so that its oldest record is at most 1.5 times this old
  * @param maxLogBytes writes stop while the log above the floor exceeds this, apart from the backlog
  *     of a bucket outage
- * @param heapLogBytes the heap that one log may take. The rest of it is only on disk. It is at most {@code maxLogBytes}.
+ * @param heapLogBytes the heap that one log may take. The rest of it is only on disk. It is at most
+ *     {@code maxLogBytes}.
  * @param maxFormat no higher stored format is enabled while this node is a member
  */
 public record ClusterConfig(

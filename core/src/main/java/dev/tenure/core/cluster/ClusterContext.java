@@ -1,12 +1,12 @@
 package dev.tenure.core.cluster;
 
-import dev.tenure.core.port.TimedDisk;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.peer.Messenger;
 import dev.tenure.core.port.EventRecorder;
 import dev.tenure.core.port.Scheduler;
+import dev.tenure.core.port.TimedDisk;
 import java.util.random.RandomGenerator;
 
 /**

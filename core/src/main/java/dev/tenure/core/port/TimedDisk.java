@@ -8,9 +8,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads and writes the files of caches with a timeout. If the disk completes none of the outstanding
- * operations for {@link #STALL_TIMEOUT}, they all fail, and so does each new one until the disk has
- * completed them. A write that has failed this way may still create its file.
+ * Reads and writes the files of caches with a timeout. If the disk completes none of the
+ * outstanding operations for {@link #STALL_TIMEOUT}, they all fail, and so does each new one until
+ * the disk has completed them. A write that has failed this way may still create its file.
  *
  * <p>Thread: the event loop.
  */

@@ -1,8 +1,7 @@
 package dev.tenure.core.shard;
 
 import static java.util.Objects.requireNonNullElse;
-import java.util.TreeMap;
-import java.util.Map;
+
 import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.log.LogEntry;
 import dev.tenure.core.model.IncarnationId;
@@ -10,6 +9,8 @@ import dev.tenure.core.model.InvariantViolationException;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.wire.ByteWriter;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The node's log as one shard sees it. The records of one loop iteration form a batch, which
@@ -155,14 +156,17 @@ final class ShardLog implements ReplicatedLog {
 
   @Override
   public long getBytesAfter(long offset) {
-    Map.Entry<Long, Long> mark = requireNonNullElse(logBytesByOffset.floorEntry(offset), logBytesByOffset.firstEntry());
+    Map.Entry<Long, Long> mark =
+        requireNonNullElse(logBytesByOffset.floorEntry(offset), logBytesByOffset.firstEntry());
     return progress.appendedBytes() - mark.getValue();
   }
 
   @Override
   public long getTargetBytes(int objectCount) {
     return Math.clamp(
-        objectCount * TARGET_BYTES_PER_OBJECT, progress.minTargetBytes(), progress.maxTargetBytes());
+        objectCount * TARGET_BYTES_PER_OBJECT,
+        progress.minTargetBytes(),
+        progress.maxTargetBytes());
   }
 
   @Override

@@ -1,23 +1,23 @@
 package dev.tenure.core.log;
 
-import java.util.Arrays;
-import java.util.UUID;
-import java.util.SplittableRandom;
-import java.util.HashMap;
-import java.util.Map;
-import dev.tenure.wire.MalformedDataException;
-import dev.tenure.core.model.IncarnationId;
-import dev.tenure.core.log.LogIndex.HeapBlock;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.log.LogIndex.HeapBlock;
+import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
+import dev.tenure.wire.MalformedDataException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,7 +73,8 @@ class LogIndexTest {
       ObjectKey key = keys.get(random.nextInt(keys.size()));
       Position last = positions.getOrDefault(key, new Position(1, 0));
       positions.put(
-          key, new Position(last.epoch() + (random.nextInt(400) == 0 ? 1 : 0), last.sequence() + 1));
+          key,
+          new Position(last.epoch() + (random.nextInt(400) == 0 ? 1 : 0), last.sequence() + 1));
       entries.add(createEntry(key, positions.get(key), random.nextInt(3000)));
     }
     HeapBlock block = HeapBlock.parse(new EntryRun(0, entries));

@@ -235,7 +235,7 @@ public final class NodeConfig {
                 // A recovering node holds this much of about five logs, and each object its
                 // records.
                 Math.min(MAX_HEAP_LOG_BYTES, heapBytes / 16))
-            .withLogOnDisk(diskBytes)
+            .withLogOnDisk(options.keepsLongLog ? diskBytes : 0)
             .withMaxFormat(getMaxFormat()),
         ActivationConfig.create(
                 getIdleTimeout(options),

@@ -226,6 +226,19 @@ public final class NodeOptions {
       description = "Keeps resident objects below their share of the memory budget.")
   @Nullable ByteSize memoryLimit;
 
+  /**
+   * It takes 75,000 whiteboard writes/s to 2.3 PUTs and LISTs for 1,000 writes. It is off because
+   * that run's p99 was about twice as high, and a failover moves longer tails. Turn it on where
+   * requests cost more than that; see journal/decisions/bucket-requests.md.
+   */
+  @Option(
+      names = "--long-log",
+      fallbackValue = "true",
+      arity = "0..1",
+      description =
+          "Keep a log of up to 2.5GiB on disk, which saves bucket requests and may raise latency.")
+  boolean keepsLongLog;
+
   @Option(
       names = "--image-capacity",
       paramLabel = "SIZE",

@@ -1,8 +1,5 @@
 package dev.tenure.node.disk;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import dev.tenure.core.port.Disk;
 import dev.tenure.node.loop.ThreadClass;
 import java.io.IOException;
@@ -16,7 +13,10 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -83,7 +83,13 @@ public final class FileDisk implements Disk, AutoCloseable {
         createThread(ThreadClass.LATENCY_CRITICAL, "tenure-disk-" + directory.getFileName());
     allocationThread =
         createThread(ThreadClass.BACKGROUND, "tenure-allocate-" + directory.getFileName());
-    readThreads = new ThreadPoolExecutor(READ_THREAD_COUNT, READ_THREAD_COUNT, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(),
+    readThreads =
+        new ThreadPoolExecutor(
+            READ_THREAD_COUNT,
+            READ_THREAD_COUNT,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(),
             ThreadClass.BACKGROUND.createFactory("tenure-read-" + directory.getFileName()));
     readThreads.allowCoreThreadTimeOut(true);
   }

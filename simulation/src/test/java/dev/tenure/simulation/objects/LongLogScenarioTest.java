@@ -1,11 +1,10 @@
 package dev.tenure.simulation.objects;
 
-import org.assertj.core.util.introspection.FieldSupport;
-import dev.tenure.core.log.journal.CopyStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
+import dev.tenure.core.log.journal.CopyStore;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.object.ownership.ActivationConfig;
 import dev.tenure.core.session.endpoint.InvocationResult;
@@ -18,11 +17,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Logs that are many times as long as their part of the heap, and the pace of their checkpoints. */
+/**
+ * Logs that are many times as long as their part of the heap, and the pace of their checkpoints.
+ */
 class LongLogScenarioTest {
   private static final int HEAP_LOG_BYTES = 256 << 10;
   private static final int OBJECT_COUNT = 60;
@@ -176,7 +178,8 @@ class LongLogScenarioTest {
     return new NoteFleet(
         nodeCount,
         SimulationConfigs.createDefaultConfig(
-            Duration.ofMinutes(10), targetBytes, maxBytes, HEAP_LOG_BYTES).cluster(),
+                Duration.ofMinutes(10), targetBytes, maxBytes, HEAP_LOG_BYTES)
+            .cluster(),
         ActivationConfig.create(Duration.ofDays(1), null, 4L << 30, 0));
   }
 

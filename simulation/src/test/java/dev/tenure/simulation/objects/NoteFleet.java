@@ -1,6 +1,5 @@
 package dev.tenure.simulation.objects;
 
-import dev.tenure.core.cluster.ClusterConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.AccessRule;
@@ -14,6 +13,7 @@ import dev.tenure.api.Request;
 import dev.tenure.api.Response;
 import dev.tenure.client.protocol.SessionListener;
 import dev.tenure.core.CoreConfig;
+import dev.tenure.core.cluster.ClusterConfig;
 import dev.tenure.core.object.actor.Application;
 import dev.tenure.core.object.host.ObjectHost;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
@@ -74,7 +74,10 @@ final class NoteFleet {
   }
 
   NoteFleet(int nodeCount, ActivationConfig activation, int maxFormat) {
-    this(nodeCount, SimulationConfigs.createDefaultConfig().cluster().withMaxFormat(maxFormat), activation);
+    this(
+        nodeCount,
+        SimulationConfigs.createDefaultConfig().cluster().withMaxFormat(maxFormat),
+        activation);
   }
 
   NoteFleet(int nodeCount, ClusterConfig cluster, ActivationConfig activation) {

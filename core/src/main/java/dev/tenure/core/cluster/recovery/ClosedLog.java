@@ -1,11 +1,9 @@
 package dev.tenure.core.cluster.recovery;
 
-import java.util.function.Supplier;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.log.EntryWindow;
-import dev.tenure.core.log.LogEntry;
 import dev.tenure.core.log.LogIndex;
 import dev.tenure.core.log.LogIndex.HeapBlock;
 import dev.tenure.core.log.SortedBlock;
@@ -16,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +53,11 @@ final class ClosedLog implements TailSource {
   private @Nullable Runnable endTurn;
 
   ClosedLog(
-      RecoveryContext context, Lease closed, LogIndex copyIndex, IndexFiles files, ScanCache cache) {
+      RecoveryContext context,
+      Lease closed,
+      LogIndex copyIndex,
+      IndexFiles files,
+      ScanCache cache) {
     this.context = context;
     this.cluster = context.cluster();
     this.lease = closed;

@@ -5,7 +5,6 @@ import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.lease.StoredLease;
 import dev.tenure.core.log.EntryWindow;
 import dev.tenure.core.log.LogPoint;
-import dev.tenure.core.log.journal.LogCopy;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.peer.Service;
 import dev.tenure.core.port.PeerNetwork.Lane;

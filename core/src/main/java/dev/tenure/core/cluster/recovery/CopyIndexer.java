@@ -1,6 +1,5 @@
 package dev.tenure.core.cluster.recovery;
 
-import java.util.LinkedHashSet;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.lease.LeaseDirectory;
 import dev.tenure.core.log.EntryRun;
@@ -15,6 +14,7 @@ import dev.tenure.core.model.Pending;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;

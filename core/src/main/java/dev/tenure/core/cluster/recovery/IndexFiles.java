@@ -52,7 +52,9 @@ final class IndexFiles {
     return Math.clamp(cluster.config().heapLogBytes() / BLOCKS_PER_HEAP_LOG, 1, 32 << 20);
   }
 
-  /** Passes on the intact blocks of earlier processes, and deletes the others. A new disk has none. */
+  /**
+   * Passes on the intact blocks of earlier processes, and deletes the others. A new disk has none.
+   */
   void loadBlocks(Consumer<List<SortedBlock>> callback) {
     var blocks = new ArrayList<SortedBlock>();
     if (context.copies().getCopies().isEmpty()) {
@@ -133,7 +135,9 @@ final class IndexFiles {
   }
 
   private void adoptBlock(
-      SortedBlock.File file, Optional<SortedBlock> block, Consumer<Optional<SortedBlock>> callback) {
+      SortedBlock.File file,
+      Optional<SortedBlock> block,
+      Consumer<Optional<SortedBlock>> callback) {
     block.ifPresentOrElse(
         intact -> directoryMemory.resizeTo(directoryMemory.getByteCount() + intact.getHeapBytes()),
         () -> disk.deleteFile(file.getName()));

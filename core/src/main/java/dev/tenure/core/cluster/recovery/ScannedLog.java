@@ -1,8 +1,8 @@
 package dev.tenure.core.cluster.recovery;
 
-import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.lease.Lease;
+import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.log.EntryWindow;
 import dev.tenure.core.log.LogEntry;
 import dev.tenure.core.log.LogIndex;
@@ -15,8 +15,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A closed log that exceeds the memory, on a node whose disk cannot hold its index. A scan of its segments retains the records of
- * as many objects as fit in memory, and a request for another object causes another scan.
+ * A closed log that exceeds the memory, on a node whose disk cannot hold its index. A scan of its
+ * segments retains the records of as many objects as fit in memory, and a request for another
+ * object causes another scan.
  *
  * <p>Invariant: an index covers the floor through the closed end for the objects of its partition,
  * except those that exceed a partition alone, which {@link TailScanner} reads. Thread: the log's

@@ -1,14 +1,12 @@
 package dev.tenure.core.cluster.recovery;
 
-import dev.tenure.core.log.SortedBlock;
-import dev.tenure.core.log.LogIndex;
 import dev.tenure.api.Position;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.lease.LeaseDirectory;
-import dev.tenure.core.log.EntryWindow;
+import dev.tenure.core.log.LogIndex;
+import dev.tenure.core.log.SortedBlock;
 import dev.tenure.core.log.TailPage;
-import dev.tenure.core.log.journal.LogCopy;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Peer;
@@ -136,7 +134,10 @@ final class TailService {
   }
 
   private static TailPage selectPage(
-      LogIndex index, PageRequest request, long stopBytes, Map<SortedBlock.Slice, byte[]> contents) {
+      LogIndex index,
+      PageRequest request,
+      long stopBytes,
+      Map<SortedBlock.Slice, byte[]> contents) {
     List<byte[]> records = index.getTail(request.key(), request.after(), stopBytes, contents);
     return TailPage.select(records, request.maxBytes(), TailPage.sumLengths(records) < stopBytes);
   }
@@ -152,7 +153,8 @@ final class TailService {
   }
 
   private ClosedLog openLog(Lease closed) {
-    var log = new ClosedLog(context, closed, indexer.getIndex(closed.incarnation()), files, scanCache);
+    var log =
+        new ClosedLog(context, closed, indexer.getIndex(closed.incarnation()), files, scanCache);
     log.load();
     return log;
   }
@@ -211,11 +213,13 @@ final class TailService {
   }
 
   /**
-   * The caller knows that the lease is closed, so a read that starts now shows it. The callback also
-   * waits until it is known what this disk has indexed.
+   * The caller knows that the lease is closed, so a read that starts now shows it. The callback
+   * also waits until it is known what this disk has indexed.
    */
   private void getClosedLease(IncarnationId incarnation, Consumer<Lease> onLease) {
-    context.leases().readUnlessClosed(incarnation, lease -> indexer.awaitFiles(() -> onLease.accept(lease)));
+    context
+        .leases()
+        .readUnlessClosed(incarnation, lease -> indexer.awaitFiles(() -> onLease.accept(lease)));
   }
 
   private void serve(ByteReader message, Consumer<ByteWriter> reply) {
@@ -259,7 +263,7 @@ final class TailService {
                                 Math.min(request.maxBytes() + 1, MAX_PAGE_BYTES),
                                 TailService::encodePage,
                                 reply,
- () -> reply.accept(encodeKind(PageKind.LOADING)))));
+                                () -> reply.accept(encodeKind(PageKind.LOADING)))));
           } else {
             replyIfInTime.accept(() -> reply.accept(encodeKind(PageKind.INCOMPLETE)));
           }
@@ -307,7 +311,8 @@ final class TailService {
                     request,
                     request.maxBytes() + 1,
                     Function.identity(),
-                    page -> page.ifPresentOrElse(callback, this::scanPage), this::requestPage));
+                    page -> page.ifPresentOrElse(callback, this::scanPage),
+                    this::requestPage));
         return;
       }
       cluster

@@ -1,8 +1,8 @@
 package dev.tenure.core.log.journal;
 
-import dev.tenure.wire.ByteWriter;
-import dev.tenure.wire.ByteReader;
 import dev.tenure.core.log.EntryRun;
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ByteWriter;
 
 /**
  * Consecutive entries of one copy, and the range of a journal file whose frames hold them. Other
@@ -23,7 +23,7 @@ final class Extent {
   long endOffset;
   long weight;
 
-  /** It is known only for entries that are not in the heap. */
+  /** It is known only for entries that are neither in the heap nor uploaded. */
   long recordCount;
 
   Extent(FileRange range, EntryRun run) {

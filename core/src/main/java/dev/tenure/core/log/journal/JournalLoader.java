@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Rebuilds the copies that earlier processes left in the journal. Files are read newest first,
  * because later ones tell which entries of earlier ones are trimmed. The heap gets the entries of
- * as many files as fit, and the others are only indexed. A file that the {@link JournalSummary} lists is not read, and {@link CopyReader} finds any damage of it.
+ * as many files as fit, and the others are only indexed. A file that the {@link JournalSummary}
+ * lists is not read, and {@link CopyReader} finds any damage of it.
  *
  * <p>Corruption may hide the last entries of any copy, so it damages them all. A later marker
  * states a copy's true end and clears that; entries that are missing below it show as a gap.

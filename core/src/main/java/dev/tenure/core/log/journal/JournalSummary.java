@@ -72,7 +72,9 @@ final class JournalSummary {
     for (var reader = new ByteReader(encoded); reader.hasRemaining(); ) {
       rows.add(
           new Row(
-              new IncarnationId(reader.readUuid()), reader.readVarint(), Extent.read(file, reader)));
+              new IncarnationId(reader.readUuid()),
+              reader.readVarint(),
+              Extent.read(file, reader)));
     }
     return rows;
   }

@@ -1,10 +1,10 @@
 package dev.tenure.core.log.journal;
 
-import java.util.function.Predicate;
 import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.log.EntryWindow;
 import dev.tenure.core.log.LogPoint;
 import dev.tenure.core.model.IncarnationId;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -91,10 +91,10 @@ public final class LogCopy {
             });
   }
 
-  /** Counts the records of {@code extent}, if the heap has any. */
+  /** Counts the records of {@code extent}, if the heap has any and no segment has them all. */
   void updateRecordCount(Extent extent) {
     long startOffset = Math.max(extent.startOffset, entries.getStartOffset());
-    if (startOffset < extent.endOffset) {
+    if (Math.max(startOffset, uploaded.offset()) < extent.endOffset) {
       extent.recordCount =
           new EntryRun(startOffset, entries.listEntries(startOffset, extent.endOffset))
               .countRecords();
@@ -112,7 +112,10 @@ public final class LogCopy {
   /** Whether the entry at {@code offset} is only in the journal. */
   public boolean isEvicted(long offset) {
     return offset >= trimmedOffset
-        && findEvictedExtents(offset).findFirst().filter(extent -> extent.startOffset <= offset).isPresent();
+        && findEvictedExtents(offset)
+            .findFirst()
+            .filter(extent -> extent.startOffset <= offset)
+            .isPresent();
   }
 
   public boolean isEmpty() {

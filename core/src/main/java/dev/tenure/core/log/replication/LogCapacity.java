@@ -37,7 +37,10 @@ final class LogCapacity {
    *     may take over this disk
    */
   void updateLimits(
-      long newFollowerBytes, boolean isBucketFailing, boolean newHasDiskSpace, boolean isLatestFormat) {
+      long newFollowerBytes,
+      boolean isBucketFailing,
+      boolean newHasDiskSpace,
+      boolean isLatestFormat) {
     maxLogBytes = newHasDiskSpace && isLatestFormat ? config.maxLogBytes() : config.heapLogBytes();
     followerBytes = newFollowerBytes;
     hasDiskSpace = newHasDiskSpace;
@@ -78,7 +81,8 @@ final class LogCapacity {
 
   private long getTargetBytes(long limitBytes) {
     double limitShare = (double) limitBytes / config.maxLogBytes();
-    return Math.clamp(followerBytes / 2, 1, Math.max(1, (long) (config.targetLogBytes() * limitShare)));
+    return Math.clamp(
+        followerBytes / 2, 1, Math.max(1, (long) (config.targetLogBytes() * limitShare)));
   }
 
   /** Whether more records may wait for a checkpoint than the heap should hold. */

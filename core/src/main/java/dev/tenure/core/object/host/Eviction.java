@@ -1,6 +1,5 @@
 package dev.tenure.core.object.host;
 
-import java.util.function.Predicate;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.object.ownership.ClaimedObject;
@@ -10,12 +9,13 @@ import dev.tenure.core.port.SlicedVisit;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * One pass that frees memory, longest idle object first. An object with connections keeps its
- * claim. So does one with undelivered messages, whose target may not fit beside its state, and an idle
- * one within the bound on kept claims. Those are released last, because each frees little.
+ * claim. So does one with undelivered messages, whose target may not fit beside its state, and an
+ * idle one within the bound on kept claims. Those are released last, because each frees little.
  *
  * <p>Thread: the shard.
  */
@@ -35,7 +35,11 @@ final class Eviction<R extends ResidentObject> {
   private double excessBytes;
 
   /** {@code keepClaim} tries to drop only the state of an object without connections. */
-  Eviction(Ownership<R> ownership, ObjectMover<R> mover, Predicate<ClaimedObject<R>> keepClaim, double excessBytes) {
+  Eviction(
+      Ownership<R> ownership,
+      ObjectMover<R> mover,
+      Predicate<ClaimedObject<R>> keepClaim,
+      double excessBytes) {
     this.keepClaim = keepClaim;
     this.ownership = ownership;
     this.mover = mover;
@@ -63,7 +67,8 @@ final class Eviction<R extends ResidentObject> {
     if (!object.isRunning()) {
       excessBytes -= object.getMemoryBytes();
     } else if (isIdle(object)) {
-      long idleNanos = object.isHibernatingWithoutConnections() ? 0 : object.getResident().getStateIdleNanos();
+      long idleNanos =
+          object.isHibernatingWithoutConnections() ? 0 : object.getResident().getStateIdleNanos();
       candidates.add(new Candidate<>(object, idleNanos));
     }
   }

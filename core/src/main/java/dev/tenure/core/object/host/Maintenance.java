@@ -63,7 +63,8 @@ final class Maintenance<R extends ResidentObject> {
     boolean mayRelease = isIdleReleaseAllowed();
     keptClaimCount = visitedClaimCount;
     visitedClaimCount = 0;
-    targetBytes = ownership.getLog().getTargetBytes(loggedObjectCount * host.node().getShardCount());
+    targetBytes =
+        ownership.getLog().getTargetBytes(loggedObjectCount * host.node().getShardCount());
     loggedObjectCount = 0;
     ownership.measureObjects(
         object -> maintainObject(object, mayRelease), () -> relieveMemoryPressure(onDone));
@@ -128,7 +129,9 @@ final class Maintenance<R extends ResidentObject> {
     }
     if (excessBytes > 0) {
       // What a shard cannot free remains an excess in the others' next pass.
-      new Eviction<>(ownership, mover, this::tryKeepClaim, excessBytes / host.node().getShardCount()).start(onDone);
+      new Eviction<>(
+              ownership, mover, this::tryKeepClaim, excessBytes / host.node().getShardCount())
+          .start(onDone);
     } else {
       onDone.run();
     }
@@ -138,7 +141,8 @@ final class Maintenance<R extends ResidentObject> {
   private boolean isCheckpointDue(ClaimedObject<R> object) {
     ReplicatedLog log = ownership.getLog();
     long offset = object.getFirstRequiredOffset();
-    double share = offset < log.getUploadedEnd() ? (double) log.getBytesAfter(offset) / targetBytes : 0;
+    double share =
+        offset < log.getUploadedEnd() ? (double) log.getBytesAfter(offset) / targetBytes : 0;
     double spread = object.isCheckpointPaced() ? LATER_ROUND_SPREAD : FIRST_ROUND_SPREAD;
     boolean isDue =
         share >= 1 - spread * getKeyFraction(object)

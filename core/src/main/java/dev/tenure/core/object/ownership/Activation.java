@@ -332,9 +332,7 @@ public final class Activation<R extends ResidentObject> {
     Pending<HistoryResult<StateSnapshot>> loaded =
         loadState(new History(key, stored.head().manifest()));
     confirmHead(
-        stored.head(),
-        move.getWitness(),
-        () -> loaded.await(state -> finish(stored, state)));
+        stored.head(), move.getWitness(), () -> loaded.await(state -> finish(stored, state)));
   }
 
   /** Ends the accepted offer of the object, if any, and keeps its state for the next load. */

@@ -1,6 +1,5 @@
 package dev.tenure.core.object.ownership;
 
-import java.util.concurrent.TimeUnit;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.memory.MemoryBudget;
@@ -33,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.UnaryOperator;
@@ -474,13 +474,16 @@ final class Checkpointer {
     }
   }
 
-  /** The target of a transfer starts only after its own CAS of the witness, which this would fail. */
+  /**
+   * The target of a transfer starts only after its own CAS of the witness, which this would fail.
+   */
   private void storeWitnessAfterTarget(Head head) {
     Runnable releaseFloor = ownership.holdFloor(getFirstRequiredOffset());
     HostContext<?> host = ownership.getHost();
     host.scheduler()
         .schedule(
-            TRANSFER_WITNESS_DELAY_NANOS, () -> host.witnesses().recordHead(objectKey, head, releaseFloor));
+            TRANSFER_WITNESS_DELAY_NANOS,
+            () -> host.witnesses().recordHead(objectKey, head, releaseFloor));
   }
 
   private static boolean mayDropBlobs(Manifest before, Head head) {

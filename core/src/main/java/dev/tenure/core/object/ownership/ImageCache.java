@@ -1,6 +1,5 @@
 package dev.tenure.core.object.ownership;
 
-import dev.tenure.core.port.TimedDisk;
 import dev.tenure.api.Position;
 import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.memory.MemoryPurpose;
@@ -12,6 +11,7 @@ import dev.tenure.core.port.Disk;
 import dev.tenure.core.port.Disk.Failure;
 import dev.tenure.core.port.Disk.Success;
 import dev.tenure.core.port.SlicedVisit;
+import dev.tenure.core.port.TimedDisk;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryStore;

@@ -1,10 +1,9 @@
 package dev.tenure.core.object.ownership;
 
-import java.util.Optional;
-import dev.tenure.core.port.Bucket;
-import dev.tenure.core.model.Pending;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.Pending;
 import dev.tenure.core.model.TaskLimiter;
+import dev.tenure.core.port.Bucket;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryResult;
@@ -13,6 +12,7 @@ import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.SnapshotDecoder;
 import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.wire.ByteReader;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +86,8 @@ public final class IncomingMove {
    * Loads the state at {@code head}, which the sender wrote after the offer was accepted. Without a
    * complete copy, it loads an image or reads the bucket.
    */
-  public void prepare(Ownership<?> ownership, ObjectKey key, Head head, Consumer<Boolean> onPrepared) {
+  public void prepare(
+      Ownership<?> ownership, ObjectKey key, Head head, Consumer<Boolean> onPrepared) {
     witness = ownership.getHost().witnesses().prefetchWitness(key, null);
     Consumer<Boolean> callback = isLoaded -> witness.await(_ -> onPrepared.accept(isLoaded));
     queue.submit(
@@ -95,18 +96,20 @@ public final class IncomingMove {
               decoder != null && decoder.isComplete() ? decoder.getSnapshot() : state;
           decoder = null;
           senderEpoch = NOT_PREPARED;
-          ownership.getLoader().loadState(
-              new History(key, head.manifest()),
-              base,
-              memory,
-              result -> {
-                if (result instanceof HistoryResult.Success<ObjectState>(ObjectState loaded)) {
-                  state = loaded.snapshot();
-                  senderEpoch = head.epoch();
-                }
-                callback.accept(isPrepared());
-                onEnded.run();
-              });
+          ownership
+              .getLoader()
+              .loadState(
+                  new History(key, head.manifest()),
+                  base,
+                  memory,
+                  result -> {
+                    if (result instanceof HistoryResult.Success<ObjectState>(ObjectState loaded)) {
+                      state = loaded.snapshot();
+                      senderEpoch = head.epoch();
+                    }
+                    callback.accept(isPrepared());
+                    onEnded.run();
+                  });
         });
   }
 

@@ -1,6 +1,5 @@
 package dev.tenure.core.object.ownership;
 
-import dev.tenure.core.port.TimedDisk;
 import static java.util.Objects.requireNonNull;
 
 import dev.tenure.core.bucket.Envelope;
@@ -9,6 +8,7 @@ import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.port.Disk;
+import dev.tenure.core.port.TimedDisk;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.Mark;
 import dev.tenure.core.storage.history.RecordRun;

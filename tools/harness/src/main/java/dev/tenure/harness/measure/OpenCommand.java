@@ -1,6 +1,5 @@
 package dev.tenure.harness.measure;
 
-import dev.tenure.wire.ServerFrame;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.client.ObjectConnection;
@@ -13,6 +12,7 @@ import dev.tenure.harness.cluster.Directories;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
 import dev.tenure.harness.cluster.Polling;
+import dev.tenure.wire.ServerFrame;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,8 +32,7 @@ import picocli.CommandLine.Option;
 /** {@code tenure bench-open}. */
 @Command(
     name = "bench-open",
-    description =
-        "Starts a local cluster, and times the opening of boards that are not in memory.")
+    description = "Starts a local cluster, and times the opening of boards that are not in memory.")
 public final class OpenCommand implements Callable<Integer> {
   private static final int SHAPE_BYTES = 1000;
   private static final int MAX_PENDING_WRITES = 2000;
