@@ -69,4 +69,5 @@ A variant of the reference model that crashes a node again within two seconds, w
 showed an heir's record. In one, `repair` called a rolled-back head intact before the drain had raised its deferred witness. In the other, a recovery from a backup brought
 back a salvaged alarm run, which was not traced to its end.
 
-The first benchmark, with 40,000 boards, gave no result: one generator process cannot hold their sockets.
+**The change was not timed.** The first benchmark, with 40,000 boards, failed because one generator process cannot hold their sockets. The second, at a fifth of that size,
+timed out on a starved host. The gain is a count: an object confirms writes while no head can be written, where it needed two PUTs.
