@@ -356,9 +356,10 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
     }
   }
 
-  /** Handles input as it arrives, without the {@link IterationPacer}. For a pool of one loop. */
-  void disablePacing() {
-    iterations.disablePacing();
+  /** Paces this loop, which is alone in its pool, as the log of {@code shard}'s pool. */
+  void paceAsLogOf(CoreLoop shard) {
+    iterations.setPacingInterval(
+        () -> IterationPacer.computeLogIntervalNanos(shard.iterations.getPoolThreadCount()));
   }
 
   /** Any thread may call it. */

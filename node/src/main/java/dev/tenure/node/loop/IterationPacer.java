@@ -21,6 +21,9 @@ final class IterationPacer {
 
   private static final long MAX_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(600);
 
+  private static final long LOG_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
+  private static final int MIN_SHARD_THREADS_FOR_LOG_PACING = 4;
+
   private static final int SMOOTHING_FACTOR = 32;
 
   private long lastStartNanos;
@@ -34,11 +37,21 @@ final class IterationPacer {
   }
 
   /** Returns how long a thread without work of its own sleeps before it polls. */
-  long getSleepNanos(long nowNanos, int poolThreadCount) {
-    long intervalNanos =
-        Math.clamp(poolThreadCount * POOL_INTERVAL_NANOS, INTERVAL_NANOS, MAX_INTERVAL_NANOS);
-    return meanWaitNanos < INTERVAL_NANOS / 2
+  long getSleepNanos(long nowNanos, long intervalNanos) {
+    return meanWaitNanos < intervalNanos / 2
         ? Math.max(0, lastStartNanos + intervalNanos - nowNanos)
         : 0;
+  }
+
+  static long computePoolIntervalNanos(int poolThreadCount) {
+    return Math.clamp(poolThreadCount * POOL_INTERVAL_NANOS, INTERVAL_NANOS, MAX_INTERVAL_NANOS);
+  }
+
+  /**
+   * A commit is four events of the log's loop, and each could wait for a sleep. That costs less
+   * than the wake-ups only on a busy node; see journal/decisions/cpu-placement.md.
+   */
+  static long computeLogIntervalNanos(int shardThreadCount) {
+    return shardThreadCount >= MIN_SHARD_THREADS_FOR_LOG_PACING ? LOG_INTERVAL_NANOS : 0;
   }
 }

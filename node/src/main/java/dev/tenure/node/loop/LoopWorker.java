@@ -79,6 +79,11 @@ final class LoopWorker {
     return roundState.get();
   }
 
+  /** Any thread may call it. */
+  int getPoolThreadCount() {
+    return listener.getActiveThreadCount();
+  }
+
   /** Any thread may call it, once the first round has started. */
   Thread getThread() {
     return Objects.requireNonNull(thread);
@@ -99,9 +104,8 @@ final class LoopWorker {
     long nowNanos = System.nanoTime();
     long cpuNanos = CpuClock.getCurrentThreadNanos();
     while (listener.hasLiveLoops()) {
-      if (!hasWork && isPaced()) {
-        LockSupport.parkNanos(
-            pacer.getSleepNanos(System.nanoTime(), listener.getActiveThreadCount()));
+      if (!hasWork) {
+        LockSupport.parkNanos(pacer.getSleepNanos(System.nanoTime(), getPacingIntervalNanos()));
       }
       // Set before the loops are read, so that a change is either seen or followed by a wake-up.
       isBlocked.set(!hasWork);
@@ -146,9 +150,9 @@ final class LoopWorker {
     }
   }
 
-  private boolean isPaced() {
+  private long getPacingIntervalNanos() {
     List<PooledLoop> assigned = loops;
-    return !assigned.isEmpty() && assigned.getFirst().isPaced();
+    return assigned.isEmpty() ? 0 : assigned.getFirst().getPacingIntervalNanos();
   }
 
   /** Returns how long the poll may wait. */

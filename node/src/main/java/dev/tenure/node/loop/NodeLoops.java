@@ -17,11 +17,11 @@ public record NodeLoops(CoreLoop log, List<CoreLoop> shards) {
         && Runtime.getRuntime().availableProcessors() < MIN_PROCESSORS_FOR_LOG_THREAD) {
       return new NodeLoops(log, List.of(log));
     }
-    // A commit is four events of this loop, and each could wait for a sleep. Syncs batch the log.
-    log.disablePacing();
     // One processor is left for the log, which must not wait for an object.
     int maxThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() - 1L, 1, shardCount);
-    return new NodeLoops(log, log.startSiblings("tenure-shard", shardCount, maxThreadCount));
+    List<CoreLoop> shards = log.startSiblings("tenure-shard", shardCount, maxThreadCount);
+    log.paceAsLogOf(shards.getFirst());
+    return new NodeLoops(log, shards);
   }
 
   /** Returns the loops by the index that peers address them with. */

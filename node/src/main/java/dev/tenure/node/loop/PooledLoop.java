@@ -2,6 +2,7 @@ package dev.tenure.node.loop;
 
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,8 @@ abstract class PooledLoop {
   private volatile @Nullable LoopWorker worker;
   private volatile long busyNanosTotal;
   private volatile long cpuNanosTotal;
-  private volatile boolean isPaced = true;
+  private volatile LongSupplier pacingInterval =
+      () -> IterationPacer.computePoolIntervalNanos(getPoolThreadCount());
 
   /** Returns the descriptor that is readable while a socket has input, or -1 if there is none. */
   abstract int getPollDescriptor();
@@ -35,12 +37,17 @@ abstract class PooledLoop {
 
   abstract Result runIteration(boolean readsSockets);
 
-  final boolean isPaced() {
-    return isPaced;
+  final long getPacingIntervalNanos() {
+    return pacingInterval.getAsLong();
   }
 
-  final void disablePacing() {
-    isPaced = false;
+  final void setPacingInterval(LongSupplier intervalNanos) {
+    pacingInterval = intervalNanos;
+  }
+
+  final int getPoolThreadCount() {
+    LoopWorker current = worker;
+    return current == null ? 0 : current.getPoolThreadCount();
   }
 
   /** Follows a task for the loop. It costs a system call only if the loop's thread is blocked. */
