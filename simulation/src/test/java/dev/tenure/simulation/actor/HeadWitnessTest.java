@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.api.Position;
 import dev.tenure.core.object.ownership.ObjectDirectory.Hints;
+import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
+import dev.tenure.core.storage.history.HistoryCollector;
 import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.core.storage.history.Manifest;
 import dev.tenure.core.storage.history.ObjectRepair;
 import dev.tenure.core.storage.history.WakeUpEntry;
 import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.objects.BucketAccess;
 import dev.tenure.simulation.port.BucketStore;
 import dev.tenure.wire.ClientFrame;
 import java.time.Duration;
@@ -410,6 +413,28 @@ class HeadWitnessTest extends DamageFixture {
     objects.runFor(Duration.ofSeconds(10));
 
     assertThat(listBlobKeys()).containsAll(supersededKeys);
+  }
+
+  @Test
+  void collectorKeepsTheBlobsOfARolledBackHeadThatASuccessorHasClaimed() {
+    checkpointUntilSnapshotIsDue();
+    Map<String, byte[]> earlierHead = bucket.copyKeys(HEAD_KEY);
+    List<String> supersededKeys = listSnapshotKeys();
+    SimulatedNode owner = objects.findOwner(FIRST);
+    owner.getBucketFaults().conflictingPrefix = HeadWitness.PREFIX;
+    waitForRelease();
+    owner.kill();
+    Head collectedHead = objects.readHead(FIRST);
+    bucket.replaceKeys(HEAD_KEY, earlierHead);
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1 p=0");
+
+    var access = new BucketAccess(bucket);
+    access.<HistoryCollector.Collected>read(
+        callback ->
+            new HistoryCollector(access.store).collectGarbage(KEY, collectedHead, callback));
+
+    assertThat(listBlobKeys()).containsAll(supersededKeys);
+    checkRepairedState("a=1 p=0");
   }
 
   /** Writes until the next head will replace a temporary snapshot, and add no write. */

@@ -287,17 +287,17 @@ public record HeadWitness(
   }
 
   /**
-   * Makes the heads before {@code head} count as damaged, if the bucket's witness has format 5. A
-   * witness that is ahead of {@code head} does so already.
+   * Makes the heads before {@code head} count as damaged, if the bucket's witness has format 5.
+   *
+   * @param callback gets false if the witness is ahead of {@code head}. In a later epoch, it may
+   *     confirm the claim of an earlier head that the bucket has put back.
    */
   static void excludeEarlierHeads(
-      BucketClient bucket, ObjectKey objectKey, Head head, Runnable onDone) {
+      BucketClient bucket, ObjectKey objectKey, Head head, Consumer<Boolean> callback) {
     String key = PREFIX + objectKey;
     HeadWitness witness = createForCollection(head);
     bucket.get(
-        key,
-        found ->
-            witness.replace(bucket, key, FormatVersion.BASELINE, found, head, _ -> onDone.run()));
+        key, found -> witness.replace(bucket, key, FormatVersion.BASELINE, found, head, callback));
   }
 
   /** Like {@link #store}, without the read, for an object that probably has no witness. */

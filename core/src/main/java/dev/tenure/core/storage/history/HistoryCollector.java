@@ -165,10 +165,42 @@ public final class HistoryCollector {
                                         store, objectKey, held.manifest(), next),
                                 chain(callback, deleteOthers))));
     if (head.isLive()) {
-      HeadWitness.excludeEarlierHeads(store.getBucket(), objectKey, head, readHeldHeads);
+      HeadWitness.excludeEarlierHeads(
+          store.getBucket(),
+          objectKey,
+          head,
+          isLatest -> {
+            if (isLatest) {
+              readHeldHeads.run();
+            } else {
+              restartIfClaimed(objectKey, head, readHeldHeads, callback);
+            }
+          });
     } else {
       readHeldHeads.run();
     }
+  }
+
+  /**
+   * Collects for the current head if that has a later epoch than {@code head}, because its claim
+   * may have followed a rollback (R18).
+   */
+  private void restartIfClaimed(
+      ObjectKey objectKey,
+      Head head,
+      Runnable onUnclaimed,
+      Consumer<HistoryResult<Collected>> callback) {
+    store.readHead(
+        objectKey,
+        chain(
+            callback,
+            current -> {
+              if (current.head().epoch() > head.epoch()) {
+                collectGarbage(objectKey, current.head(), callback);
+              } else {
+                onUnclaimed.run();
+              }
+            }));
   }
 
   private void deleteBlobs(
