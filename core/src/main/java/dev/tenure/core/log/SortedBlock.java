@@ -175,24 +175,27 @@ public final class SortedBlock implements LogIndex.Block {
           encoder.endSlice(key);
         });
 
+    long startOffset = blocks.getFirst().startOffset();
+    long endOffset = blocks.getLast().endOffset();
     var rowWriter = new ByteWriter(encoder.rows.size() * Long.BYTES);
+    rowWriter.writeUuid(incarnation.value()).writeLong(startOffset).writeLong(endOffset);
     encoder.rows.forEachOrderedLong(rowWriter::writeLong);
     byte[] directory = ENVELOPE.wrap(rowWriter);
     var file =
-        new File(
-            incarnation,
-            blocks.getFirst().startOffset(),
-            blocks.getLast().endOffset(),
-            encoder.content.size(),
-            directory.length);
+        new File(incarnation, startOffset, endOffset, encoder.content.size(), directory.length);
     return new Encoded(
         new SortedBlock(file, encoder.rows.toLongArray()),
         encoder.content.writeRaw(directory).toByteArray());
   }
 
-  /** Throws a {@link MalformedDataException} if {@code directory} is damaged. */
+  /** Throws a {@link MalformedDataException} if {@code directory} is damaged or another file's. */
   public static SortedBlock decode(File file, byte[] directory) {
     ByteReader reader = ENVELOPE.unwrap(file.getName(), directory);
+    if (!reader.readUuid().equals(file.incarnation().value())
+        || reader.readLong() != file.startOffset()
+        || reader.readLong() != file.endOffset()) {
+      throw new MalformedDataException(file.getName() + " holds another range of a log");
+    }
     var rows = new long[reader.getRemaining() / Long.BYTES];
     for (int index = 0; index < rows.length; index++) {
       rows[index] = reader.readLong();

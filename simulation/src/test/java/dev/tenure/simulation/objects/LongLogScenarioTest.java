@@ -13,9 +13,11 @@ import dev.tenure.simulation.fleet.SimulationConfigs;
 import dev.tenure.simulation.port.Volume;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
@@ -85,6 +87,28 @@ class LongLogScenarioTest {
     checkObjects(notes);
     assertThat(notes.getEventCount("tail_filled_from_segments")).isZero();
     assertThat(notes.getEventCount("log_scanned")).isZero();
+  }
+
+  @Test
+  void restartIgnoresIndexFilesWithTheContentOfOthers() {
+    NoteFleet notes = writeLongLogs(1);
+    SimulatedNode node = notes.fleet.getNodes().getFirst();
+    node.kill();
+    Map<String, byte[]> files = new TreeMap<>(node.getDirectory().getImages().copyFiles());
+    var firstByLength = new HashMap<Integer, byte[]>();
+    files.replaceAll(
+        (name, content) ->
+            name.startsWith("index-")
+                ? firstByLength.computeIfAbsent(content.length, _ -> content)
+                : content);
+    assertThat(files.keySet())
+        .filteredOn(name -> name.startsWith("index-"))
+        .hasSizeGreaterThan(firstByLength.size());
+    node.getDirectory().getImages().replaceFiles(files);
+
+    restartNodes(notes);
+
+    checkObjects(notes);
   }
 
   @Test
