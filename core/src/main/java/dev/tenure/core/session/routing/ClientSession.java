@@ -20,7 +20,7 @@ public interface ClientSession {
   /** Replaces the principal by one of the same name. */
   void refreshPrincipal(Principal principal);
 
-  /** {@link ClientSocket#isWritable} has become true again. */
+  /** The output of its {@link ClientSocket} has become writable again. */
   void handleWritable();
 
   /** Tells the client about {@code error}, and closes the socket. */

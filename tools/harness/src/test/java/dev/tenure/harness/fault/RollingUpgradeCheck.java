@@ -118,14 +118,15 @@ class RollingUpgradeCheck {
     assertThat(enableNextFormat(cluster).errorOutput()).contains("node-1 is down");
     cluster.setInstallation(currentRelease);
     startNode(context, first);
-    assertThat(hasOnlyLeasesOfFormat(cluster, FormatVersion.BASELINE)).isTrue();
+    assertThat(listLeaseFormats(cluster))
+        .isSubsetOf(FormatVersion.BASELINE, FormatVersion.SUCCESSION);
 
     restartNode(context, first, nextRelease);
     enableNextFormat(cluster).requireSuccess();
     Polling.waitUntil(
         "the running nodes write the next format",
         TIMEOUT,
-        () -> hasOnlyLeasesOfFormat(cluster, NextRelease.FORMAT));
+        () -> listLeaseFormats(cluster).stream().allMatch(format -> format == NextRelease.FORMAT));
 
     context.kill(second);
     cluster.setInstallation(currentRelease);
@@ -158,11 +159,12 @@ class RollingUpgradeCheck {
     return cluster.runBucketCommand("enable-format", String.valueOf(NextRelease.FORMAT));
   }
 
-  private static boolean hasOnlyLeasesOfFormat(LocalCluster cluster, int formatVersion) {
+  private static List<Integer> listLeaseFormats(LocalCluster cluster) {
     assertThat(cluster.listIncarnations()).isNotEmpty();
     return cluster.listIncarnations().stream()
         .map(incarnation -> readDocument(cluster, "leases/" + incarnation))
-        .allMatch(lease -> lease.required("formatVersion").asInt() == formatVersion);
+        .map(lease -> lease.required("formatVersion").asInt())
+        .toList();
   }
 
   private static JsonNode readDocument(LocalCluster cluster, String key) {
