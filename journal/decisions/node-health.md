@@ -55,3 +55,17 @@ hides its own hung attempt. Not built: a new attempt every few ticks, and counti
 
 With one node in the second zone, an owner cannot tell its failure from the loss of its own uplink, so this changes nothing for
 [that stall](../two-zones-stalled-in-an-outage.md).
+
+## A link that is on time by chance
+
+The test of packet loss on all nodes had passed by the luck of its seed. With 20 seeds at each of 5, 15 and 30%, a node withdrew
+in 5 of 60 runs, and in 3 of 60 on an earlier commit. The link between the other two had been on time for some seconds.
+
+| A steady link | Runs with a withdrawal |
+|---|---|
+| has no recent late tick, instead of up to two | 3 of 60 |
+| was not late twice in 30 s (chosen) | 1 of 60 |
+| both | 2 of 60 |
+
+These counts are small, so the order of the three is not certain. The price is that a real fault waits up to 30 s longer
+if the healthy nodes' link has just been late twice.

@@ -29,6 +29,10 @@ final class PeerLink {
 
   static final int MAX_LATE_TICKS_PER_DELAY = 10;
   private static final int MAX_STEADY_LATE_TICKS = 2;
+
+  /** Under loss that all links share, one may be on time for some seconds by chance. */
+  private static final int REPEATED_DELAY_TICKS = 300;
+
   private static final double FORGOTTEN_LATE_TICKS_PER_TICK = 0.1;
 
   private final FailureDetector detector;
@@ -40,6 +44,8 @@ final class PeerLink {
   private boolean isUnstable;
   private int delayTicks;
   private double recentLateTicks;
+  private long ticksSinceDelay = REPEATED_DELAY_TICKS;
+  private long ticksSinceEarlierDelay = REPEATED_DELAY_TICKS;
 
   /**
    * {@code recentLateTicks} is 0, or the result of {@link #getLateTicksAtRemoval} for the same
@@ -78,6 +84,12 @@ final class PeerLink {
           isDown |= detector.hasTimedOut(elapsedNanos, stallCount);
         });
     delayTicks = isLate ? delayTicks + 1 : 0;
+    ticksSinceDelay++;
+    ticksSinceEarlierDelay++;
+    if (delayTicks == 1 && !answeredLanes.isEmpty()) {
+      ticksSinceEarlierDelay = ticksSinceDelay;
+      ticksSinceDelay = 0;
+    }
     if (!isLate) {
       recentLateTicks = Math.max(0, recentLateTicks - FORGOTTEN_LATE_TICKS_PER_TICK);
     } else if (delayTicks <= MAX_LATE_TICKS_PER_DELAY && !answeredLanes.isEmpty()) {
@@ -117,7 +129,9 @@ final class PeerLink {
 
   /** Whether the link is on time and has been, so that it stands out from an impaired one. */
   boolean isSteady() {
-    return isOnTime() && recentLateTicks <= MAX_STEADY_LATE_TICKS;
+    return isOnTime()
+        && recentLateTicks <= MAX_STEADY_LATE_TICKS
+        && ticksSinceEarlierDelay >= REPEATED_DELAY_TICKS;
   }
 
   /** Whether {@code lane} has neither a reply nor a request that counts. */
