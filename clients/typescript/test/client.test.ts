@@ -270,17 +270,6 @@ test('on divergence fails writes, empties mirrors and takes a new client id', as
   expect(hello?.clientId).not.toBe(before.hellos[0]?.clientId);
 });
 
-test('does not resend a write whose deduplication state has expired', async () => {
-  const { server, client } = await startClient();
-  const answer = client.send('a');
-  const before = await welcomeClient(server);
-  await waitUntil(() => before.sends.length === 1);
-  before.sendFrame(CLOSE, 'deduplication_expired', 1, 'too old', 0);
-  await expect(answer).rejects.toMatchObject({ code: 'deduplication_expired', outcome: 'unknown' });
-  const [hello] = (await server.acceptConnection()).hellos;
-  expect(hello?.clientId).not.toBe(before.hellos[0]?.clientId);
-});
-
 test('closes for good on an error that is not retryable', async () => {
   const { server, client } = await startClient();
   const answers = Promise.allSettled([

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.api.Position;
 import dev.tenure.wire.ChangeOperation;
 import dev.tenure.wire.ClientFrame;
-import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.Limits;
 import dev.tenure.wire.ServerFrame;
@@ -16,23 +15,13 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
+/** What {@link ConformanceTest} does not observe: limits, and the Java API. */
 class ClientSessionTest {
-  private final List<Runnable> timers = new ArrayList<>();
   private final List<String> events = new ArrayList<>();
   private final List<String> results = new ArrayList<>();
   private long timeMillis = 1000;
   private int clientIdCount;
   private final ClientSession session = new ClientSession(new Transport(), new Listener(), true);
-
-  @Test
-  void sendsOfflineEditsInOrderAfterHello() {
-    send("a");
-    send("b");
-    assertThat(session.pollFrame()).isNull();
-
-    assertThat(connect().resendAgeMillis()).isZero();
-    assertThat(pollSends()).containsExactly("1:a", "2:b");
-  }
 
   @Test
   void resendsOnlyUnconfirmedWritesUnderTheSameIdAndNumbers() {
@@ -63,18 +52,6 @@ class ClientSessionTest {
   }
 
   @Test
-  void resendsFromTheRetryNumberAfterItsDelay() {
-    connect();
-    Stream.of("a", "b", "c").forEach(this::send);
-    pollSends();
-    session.handleFrame(new ServerFrame.Retry(2, 50, "overloaded"));
-    assertThat(pollSends()).isEmpty();
-
-    timers.removeFirst().run();
-    assertThat(pollSends()).containsExactly("2:b", "3:c");
-  }
-
-  @Test
   void keepsToTheAnnouncedWindowUntilTheNextSocket() {
     connect();
     session.handleFrame(new ServerFrame.Window(2, 0));
@@ -90,44 +67,6 @@ class ClientSessionTest {
   }
 
   @Test
-  void batchesWritesForTheAnnouncedIntervalUnlessABatchIsFull() {
-    connect();
-    session.handleFrame(new ServerFrame.Window(100, 50));
-    send("a");
-    assertThat(pollSends()).containsExactly("1:a");
-    Stream.of("b", "c").forEach(this::send);
-    assertThat(pollSends()).isEmpty();
-    timers.removeFirst().run();
-    assertThat(pollSends()).containsExactly("2:b", "3:c");
-
-    Stream.generate(() -> "x").limit(8).forEach(this::send);
-    assertThat(pollSends()).hasSize(8);
-    send("d");
-    assertThat(pollSends()).isEmpty();
-    connect();
-    assertThat(pollSends()).endsWith("12:d");
-  }
-
-  @Test
-  void sendsTheLatestEphemeralAfterTheAnnouncedInterval() {
-    connect();
-    session.handleFrame(new ServerFrame.Window(100, 50));
-    session.sendEphemeral("cursor", encode("first"));
-    assertThat(pollFrames()).hasSize(1);
-    session.sendEphemeral("cursor", encode("replaced"));
-    assertThat(pollFrames()).isEmpty();
-    session.sendEphemeral("cursor", encode("latest"));
-
-    timers.removeFirst().run();
-
-    assertThat(pollFrames())
-        .singleElement()
-        .isInstanceOfSatisfying(
-            ClientFrame.Ephemeral.class,
-            frame -> assertThat(frame.payload()).isEqualTo(encode("latest")));
-  }
-
-  @Test
   void treatsAConfirmationGapAsAProtocolViolation() {
     connect();
     Stream.of("a", "b").forEach(this::send);
@@ -135,85 +74,6 @@ class ClientSessionTest {
     confirm(2, 2);
     assertThat(events).containsExactly("violation", "reconnect");
     assertThat(results).isEmpty();
-  }
-
-  @Test
-  void failsPendingWritesAndDropsMirrorsOnDivergence() {
-    connect();
-    session.handleFrame(new ServerFrame.Welcome(1, new Position(1, 9), "node", ""));
-    loadMirror("shape/", 9, "shape/a");
-    send("sent");
-    pollSends();
-    send("unsent");
-    session.handleFrame(new ServerFrame.Diverged(new Position(1, 5)));
-
-    assertThat(results)
-        .containsExactly("sent history_diverged UNKNOWN", "unsent history_diverged REFUSED");
-    assertThat(events).containsExactly("reconnect", "diverged 1.5");
-    assertThat(connect())
-        .isEqualTo(
-            new ClientFrame.Hello(
-                "client-2",
-                "",
-                Position.START,
-                0,
-                0,
-                List.of(),
-                "client-1",
-                false,
-                false,
-                0,
-                true));
-  }
-
-  @Test
-  void refusesTheBacklogOfASocketThatDivergesBeforeItsWelcome() {
-    connect();
-    send("earlier");
-    pollSends();
-    session.handleDisconnected("reset");
-    send("backlog");
-    openSocket();
-    assertThat(pollFrames()).containsExactly(new ClientFrame.Ping(0, true));
-    session.handleDisconnected("reset before the Welcome");
-    openSocket();
-    assertThat(pollSends()).isEmpty();
-    session.handleFrame(new ServerFrame.Diverged(new Position(1, 5)));
-
-    assertThat(results)
-        .containsExactly("earlier history_diverged UNKNOWN", "backlog history_diverged REFUSED");
-  }
-
-  @Test
-  void neverResendsUnderANewIdAfterDeduplicationExpired() {
-    connect();
-    send("a");
-    pollSends();
-    session.handleFrame(new ServerFrame.Close(HostError.of(ErrorCode.DEDUPLICATION_EXPIRED, "")));
-
-    assertThat(results).containsExactly("a deduplication_expired UNKNOWN");
-    assertThat(connect().clientId()).isEqualTo("client-2");
-    assertThat(pollSends()).isEmpty();
-  }
-
-  @Test
-  void reportsAWriteOfAnEarlierSocketAsUnknownWhenHelloIsRefused() {
-    connect();
-    send("earlier");
-    pollSends();
-    session.handleDisconnected("reset");
-    send("later");
-    openSocket();
-    pollSends();
-    session.handleFrame(new ServerFrame.Close(HostError.of(ErrorCode.UNAUTHORIZED, "")));
-    send("after");
-
-    assertThat(results)
-        .containsExactly(
-            "earlier unauthorized UNKNOWN",
-            "later unauthorized REFUSED",
-            "after unauthorized REFUSED");
-    assertThat(events).containsExactly("disconnect");
   }
 
   @Test
@@ -252,59 +112,6 @@ class ClientSessionTest {
     send("a");
     assertThat(results).containsExactly("large too_large REFUSED");
     assertThat(pollSends()).containsExactly("1:a");
-  }
-
-  @Test
-  void repeatsAQueryAfterARetryableErrorAndAfterAReconnect() {
-    connect();
-    session.query(new byte[0], result -> recordResult("query", result));
-    pollFrames();
-    session.handleFrame(new ServerFrame.QueryError(1, HostError.of(ErrorCode.OVERLOADED, "")));
-    timers.removeFirst().run();
-    assertThat(pollFrames()).singleElement().isInstanceOf(ClientFrame.Query.class);
-    connect();
-    assertThat(pollFrames()).singleElement().isInstanceOf(ClientFrame.Query.class);
-
-    session.handleFrame(new ServerFrame.Answer(1, new Position(1, 3), new byte[0]));
-    assertThat(results).containsExactly("query at 1.3");
-  }
-
-  @Test
-  void appliesEachChangeToAMirrorOnce() {
-    connect();
-    loadMirror("shape/", 4, "shape/a", "shape/b", "shape/c");
-    change(5, new ChangeOperation.Append("shape/a", encode("+")));
-    change(5, new ChangeOperation.Append("shape/a", encode("+")));
-    change(6, new ChangeOperation.DeleteRange("shape/b", ""));
-    change(7, new ChangeOperation.Put("counter/x", encode("1")));
-
-    Mirror mirror = session.findMirror("shape/");
-    assertThat(mirror.getEntries()).containsOnlyKeys("shape/a");
-    assertThat(mirror.getEntries().get("shape/a")).isEqualTo(encode("v+"));
-    assertThat(mirror.getPosition().sequence()).isEqualTo(7);
-  }
-
-  @Test
-  void doesNotAdvanceAMirrorThatIsCatchingUpWithAnotherPrefix() {
-    connect();
-    loadMirror("counter/", 4);
-    loadMirror("shape/", 4);
-    session.handleFrame(new ServerFrame.Welcome(1, new Position(2, 9), "node", ""));
-    change(9, new ChangeOperation.Put("shape/a", encode("v")));
-    change(6, new ChangeOperation.Put("counter/x", encode("1")));
-
-    assertThat(session.findMirror("counter/").getEntries()).containsOnlyKeys("counter/x");
-  }
-
-  @Test
-  void keepsTheOldEntriesReadableWhenAStateTransferBreaks() {
-    connect();
-    loadMirror("shape/", 4, "shape/a");
-    session.handleFrame(
-        new ServerFrame.State("shape/", new Position(1, 9), true, false, List.of()));
-
-    assertThat(connect().mirrors()).isEmpty();
-    assertThat(session.findMirror("shape/").getEntries()).containsOnlyKeys("shape/a");
   }
 
   @Test
@@ -394,7 +201,7 @@ class ClientSessionTest {
 
     @Override
     public void schedule(long delayMillis, Runnable task) {
-      timers.add(task);
+      throw new AssertionError("unexpected timer: delayMillis=" + delayMillis);
     }
 
     @Override
