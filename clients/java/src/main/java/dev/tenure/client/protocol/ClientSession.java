@@ -427,6 +427,10 @@ public final class ClientSession {
   }
 
   private void pauseWrites(ServerFrame.Retry retry) {
+    if (retry.fromNumber() <= writes.getConfirmedThrough()) {
+      reconnect(0, "the object has forgotten the answered write " + retry.fromNumber());
+      return;
+    }
     writes.rewindTo(retry.fromNumber());
     if (!writesPaused) {
       writesPaused = true;
