@@ -240,7 +240,7 @@ class SocketMoveTest {
     // The next test has the bound of one move for each socket, which is a known issue.
     assertThat(objects.getEventCount("socket_moved"))
         .isEqualTo(movedCount)
-        .isLessThan(users.size() * 3 / 2);
+        .isLessThan(users.size() * 4 / 3);
     assertThat(disruptions).isEmpty();
   }
 

@@ -98,9 +98,12 @@ class StagedBatchTest {
       node.kill();
       node.setDirectory(objects.fleet.createDataDirectory());
     }
+    // An upload that is in flight must still meet the outage.
+    objects.runFor(Duration.ofSeconds(1));
     objects.setUnavailablePrefix(null);
     objects.fleet.getNodes().forEach(SimulatedNode::start);
     objects.waitUntil("the logs are drained", () -> objects.getEventCount("log_drained") >= 3);
+    assertThat(objects.readHead(FIRST).getLastPosition().sequence()).isLessThan(lost.sequence());
     objects.fleet.getBucket().replaceKeys(DamageFixture.HEAD_KEY, Map.of());
     assertThat(objects.get(FIRST, "get").body()).startsWith("corrupt_data");
     assertThat(objects.importObjects(true, sender, target)).hasSize(1);
