@@ -245,9 +245,14 @@ public final class HealthMonitor {
 
   private void resumeService() {
     LOGGER.info("serving again: formerImpairment={}", impairment);
+    if (impairment == Impairment.PEERS_AND_BUCKET && healthyTicks < probationTicks) {
+      // No half of the members served either, so this withdrawal does not count as a relapse.
+      probationTicks /= PROBATION_FACTOR;
+    } else {
+      returnTick = tickCount;
+    }
     impairment = null;
     resigned = null;
-    returnTick = tickCount;
   }
 
   private long findRequestedProbeBytes() {
