@@ -88,3 +88,13 @@ So no saving of CPU reaches 0.4 s without heirs.
 - **Standby states.** The median state was loaded 26 to 43 ms after its tail. Decoding and replay still take 1.3 s of CPU for a log of 45 s, and a longer one was not traced.
 
 **Wrong guess.** On the busy machine, 0.5 s passed between a board's start and its confirmation, and reattaching looked expensive. On the idle one it was 13 to 19 ms.
+
+## All changes together, with heirs
+
+`fault-run bench --direct-sockets --profile whiteboard --rate 15000 --warm-up 40s --trials 1`, alternately on 32 cores, each commit with its own harness and new seeds.
+The logs are 40 s long, so this is not the steady state. No run had a violation or a failed write. The host disturbed the release's first run.
+
+| | 4cbd8af1 | 01bd442a |
+|---|---|---|
+| Slowest write, ms | 674; 746; 598 | 346; 335; 288 |
+| Other owners' p99, ms | 56; 58; 45 | 21; 20; 20 |
