@@ -10,7 +10,7 @@ spec:
   replicas: 3
   # After a mass restart, a recovery needs the other pods' disks, so none may wait for another.
   podManagementPolicy: Parallel
-  # One pod at a time. With OnDelete, `tenure restart` takes a zone at a time; see docs/operations.md#upgrade.
+  # One pod at a time. With OnDelete, `tenure restart` takes a zone at a time; see docs/operations/operations.md#upgrade.
   updateStrategy: { type: RollingUpdate }
   selector:
     matchLabels: { app: tenure }
@@ -43,7 +43,7 @@ spec:
       initContainers:
         - name: check-zone
           image: &image tenure:0.2.0
-          command: [sh, -c, 'test -n "$TENURE_ZONE" || { echo "$0" >&2; exit 1; }', 'The pod has no label topology.kubernetes.io/zone; see docs/operations.md#zones-in-kubernetes']
+          command: [sh, -c, 'test -n "$TENURE_ZONE" || { echo "$0" >&2; exit 1; }', 'The pod has no label topology.kubernetes.io/zone; see docs/operations/operations.md#zones-in-kubernetes']
           terminationMessagePolicy: FallbackToLogsOnError
           env:
             - &zone

@@ -1,4 +1,4 @@
-# Alert rules for a scrape job named "tenure". `runbook` is a section of docs/operations.md.
+# Alert rules for a scrape job named "tenure". `runbook` is a section of docs/operations/operations.md.
 # increase() misses an event before a process's first scrape, so a young process is judged by its count.
 groups:
   - name: tenure

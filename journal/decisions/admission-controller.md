@@ -14,7 +14,7 @@ Three kinds of work were also done although nobody could use the result:
 | Part | Rule |
 |---|---|
 | `AdmissionController` | One for each shard. It gets a sample from every kind of source, sets the clients' interval, and admits input to memory. |
-| `AdmissionWindow` | One for each `tenure.v1` socket, plain socket and busy HTTP object. The rule is that of `journal/overload.md`. |
+| `AdmissionWindow` | One for each `tenure.v1` socket, plain socket and busy HTTP object. The rule is that of `journal/decisions/overload.md`. |
 | Enforcement | A socket beyond its window is not read. |
 | Deadlines | A check starts within 5 s or not at all, and then has its whole timeout. An HTTP request behind over 64 others starts within half of its timeout. |
 | Handshakes | A TLS handshake does not start for a client that has closed its side. Its effect on a reconnecting crowd was not measured. |

@@ -5,7 +5,7 @@
 
 | Option | Result |
 |---|---|
-| A limit in bytes in `ShardLink` alone | Not built. It leaves the paired calls, which have [leaked](../aborted-turn-leaked-memory.md) or [been omitted](../unreserved-log-copies.md) before. |
+| A limit in bytes in `ShardLink` alone | Not built. It leaves the paired calls, which have [leaked](../bugs/aborted-turn-leaked-memory.md) or [been omitted](../bugs/unreserved-log-copies.md) before. |
 | A `Reservation` for each item | Not built: an allocation, a lock and a compare-and-set for each message. |
 | A queue that also decides what to admit | Not built. The queues drop, answer Retry, stop reading or close the socket, so each needs its own rule. |
 | `ChargedQueue`, which charges through its loop's account, and reports its size | Chosen. A closed one discards what is added, so a late item cannot leak. |

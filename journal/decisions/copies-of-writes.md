@@ -1,6 +1,6 @@
 # Copies of writes beside a full budget
 
-- **Problem.** `WritingContinuationsTest` and [round 55 of the stress test](../stress-test-ended-node.md) ended nodes, for unknown causes.
+- **Problem.** `WritingContinuationsTest` and [round 55 of the stress test](../bugs/stress-test-ended-node.md) ended nodes, for unknown causes.
 - **Method.** The first failed in its second round. Round 55 ended no node in five replays with 512 MiB, but four nodes in two short runs with 288 MiB. In each dump, the ledger was
   compared with the live objects, counting whole pages for large arrays.
 

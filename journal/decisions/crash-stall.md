@@ -42,7 +42,7 @@ and records' `equals`. Counts of both survivors in the first 0.9 s, on a busy ma
 The test kit's version had no write in flight at the kill, and so missed the catch-up of subscriptions.
 The price is that a node has the simulation on its class path, and that each port has a second implementation in the JVM. It runs at once, since loading
 those later would discard compiled code under load. Not possible with ZGC in JDK 25: an AOT cache with linked call sites and profiles
-([start-up time](../startup-time.md)). Not built: compiling lambdas and switches to plain classes, which needs another compiler in the build.
+([start-up time](startup-time.md)). Not built: compiling lambdas and switches to plain classes, which needs another compiler in the build.
 
 **Earlier hedges for the three writes of a recovery,** after 50 ms instead of 120. In 300 simulated kills with heirs, the slowest write's median stayed at 208 ms, and
 its 95th percentile fell from 309 to 279. That is less than I had computed. Hedging reads after 40 ms instead of 80 gained nothing (204 and 289), and was dropped.

@@ -23,7 +23,7 @@ Cost is no proof. Accepting the whole list was rejected, because most arguments 
 
 | Issue | Why it is not impossible | Where it is listed |
 |---|---|---|
-| An expired `Idempotency-Key` without a time counts as new | The argument assumed a bounded state, which [blobs](../expired-key-counts-as-new.md) would lift. | Part of the fault model after a second review: blobs put the bucket on the write path, so a resident object would stop in an outage |
+| An expired `Idempotency-Key` without a time counts as new | The argument assumed a bounded state, which [blobs](../bugs/expired-key-counts-as-new.md) would lift. | Part of the fault model after a second review: blobs put the bucket on the write path, so a resident object would stop in an outage |
 | Many principals that may write fill the deduplication state | The same. Principals that only get refusals are told apart: an answer without a write does not get the end of the reserve. It is replaced by `overloaded`, because a repeat of one that was not stored could apply. | A limit, because each refused client gets `overloaded` |
 | A handler waits over 10 s for its allowance | The timeout prevents a deadlock, but a longer wait often succeeds, and a deadlock could be detected. | A known issue, because a continuation can be dropped without an error |
 

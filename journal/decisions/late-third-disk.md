@@ -2,7 +2,7 @@
 
 ## Problem
 
-A commit needs three disks, or two with a commit mark ([why](../unrecorded-loss-after-rollback.md)). The owner skipped its
+A commit needs three disks, or two with a commit mark ([why](../bugs/unrecorded-loss-after-rollback.md)). The owner skipped its
 wait of 2 ms for the third disk only if that disk was a whole tick of 100 ms behind. A follower that lagged by less therefore
 cost every commit the wait and a second round trip, which is more than a dead follower costs.
 

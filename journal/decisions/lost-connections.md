@@ -11,8 +11,8 @@ They were compared by reading, apart from the first two; none was measured.
 
 | Option | Verdict |
 |---|---|
-| Run `onClose` before an orderly stop | [Built and undone](../clean-stop-skipped-on-close.md): a deploy deleted a room that deletes itself after its last client. It also misses crashes. |
-| Run `onClose` at the next owner | [Built and undone](../unpaired-open-and-close.md): the handler takes a `Connection`, so secrets in its request and attachment were logged. |
+| Run `onClose` before an orderly stop | [Built and undone](../bugs/clean-stop-skipped-on-close.md): a deploy deleted a room that deletes itself after its last client. It also misses crashes. |
+| Run `onClose` at the next owner | [Built and undone](../bugs/unpaired-open-and-close.md): the handler takes a `Connection`, so secrets in its request and attachment were logged. |
 | Store only ids, and call `onConnectionLost` at the next owner | Chosen. One mechanism covers crashes, shutdowns, moves, restores and imports, and the stop path is unchanged. |
 | Store the ids of every type | Each viewer's open would be a write. Only types that override the handler pay. |
 

@@ -54,7 +54,7 @@ hides its own hung attempt. Not built: a new attempt every few ticks, and counti
 ## Two zones in a bucket outage
 
 With one node in the second zone, an owner cannot tell its failure from the loss of its own uplink, so this changes nothing for
-[that stall](../two-zones-stalled-in-an-outage.md).
+[that stall](../bugs/two-zones-stalled-in-an-outage.md).
 
 ## A link that is on time by chance
 

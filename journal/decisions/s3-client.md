@@ -3,7 +3,7 @@
 ## Problem
 
 A failover makes thousands of small bucket requests within a second, from a process that has made a few a second until then. In
-[traces](../failover-cpu-shares.md), the S3 SDK and the JIT compilers were half of the survivors' CPU. Each request in flight also held a
+[traces](failover-cpu-shares.md), the S3 SDK and the JIT compilers were half of the survivors' CPU. Each request in flight also held a
 thread, and each new connection to a real store would need a handshake in the JDK's TLS code, which nothing else in a node had run.
 
 ## Options

@@ -1,7 +1,7 @@
 # A turn reserves an allowance while continuations wait
 
 - **Problem.** A shortage ends a handler halfway. A read then kept its instance, with the fields of its first run. Any other handler discarded the instance, which dropped all its
-  continuations. Three tests showed this, and [two](../memory-shortage-dropped-continuation.md) [attempts](../memory-shortage-discarded-instances.md) had been undone.
+  continuations. Three tests showed this, and [two](../bugs/memory-shortage-dropped-continuation.md) [attempts](../bugs/memory-shortage-discarded-instances.md) had been undone.
 - **Decision.** Every handler that ends halfway discards its instance. An instance with continuations reserves memory before its turn, so that a handler within that bound does not end so.
 
 | Option | Why not |

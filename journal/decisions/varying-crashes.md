@@ -1,7 +1,7 @@
 # Counting crashes of requests that differ in each attempt
 
 - **Problem.** A quarantine needed three crashes during equal work. A call with the time in its payload, or a request with a new token, ended nodes without a bound. Two tests showed it.
-- **Difficulty.** The next owner knows only that the object was in a batch. A busy, healthy object nearly always is, and [counting by caller](../crashing-caller-quarantined-its-callees.md) had quarantined 20 of them.
+- **Difficulty.** The next owner knows only that the object was in a batch. A busy, healthy object nearly always is, and [counting by caller](../bugs/crashing-caller-quarantined-its-callees.md) had quarantined 20 of them.
 - **Decision.** Count consecutive crashes during any request or call of the object, and make a coincidence rare:
   - A crash while the object ran no request ends the count.
   - From the second crash, each such batch waits a random time of up to 1 s, and then 1.5 s. The fourth crash quarantines.

@@ -40,7 +40,7 @@ export interface ClientOptions {
   /**
    * Reconnects to the object's owner if that node has a `--public-url`, which saves the forwarding
    * hop. Off by default, because it costs a second handshake and bypasses load balancers. Enable it
-   * for long, busy connections that can reach every node; see journal/moving-to-the-owner.md.
+   * for long, busy connections that can reach every node; see journal/decisions/moving-to-the-owner.md.
    */
   readonly moveToOwner?: boolean;
   /** One or more results of `suspend()`, whose writes this client sends first. */

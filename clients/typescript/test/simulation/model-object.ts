@@ -45,7 +45,7 @@ interface Session {
   readonly clientId: string;
 }
 
-/** One object that follows docs/client-protocol.md. A token is the name of its principal. */
+/** One object that follows docs/reference/client-protocol.md. A token is the name of its principal. */
 export class ModelObject {
   readonly log: AppliedWrite[] = [];
   /** The entries after each write, including the lost ones. */

@@ -1,4 +1,4 @@
-// The encoding of tenure.v1, written from docs/client-protocol.md alone.
+// The encoding of tenure.v1, written from docs/reference/client-protocol.md alone.
 import { computeDigest, EMPTY_DIGEST } from './digest.js';
 import type { Entries, Operation, Position, WriteKind } from './record.js';
 

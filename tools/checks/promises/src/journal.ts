@@ -1,4 +1,4 @@
-// Damages a journal, whose files docs/formats.md describes.
+// Damages a journal, whose files docs/internals/formats.md describes.
 import { readdir, readFile, writeFile } from 'node:fs/promises';
 import { join } from 'node:path';
 import { logStep } from './wait.js';

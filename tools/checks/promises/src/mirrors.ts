@@ -7,7 +7,7 @@ interface Mirror {
 }
 
 /**
- * Follows the mirror rules of docs/client-protocol.md. It keeps only positions, and records each
+ * Follows the mirror rules of docs/reference/client-protocol.md. It keeps only positions, and records each
  * state and each step, from which the checker derives the content.
  */
 export class Mirrors {

@@ -1,8 +1,9 @@
-import { mkdirSync, readdirSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
+import { mkdirSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
 import { basename, join } from 'node:path';
 import ts from 'typescript';
 import { expect, test } from 'vitest';
 import { ROOT_DIRECTORY } from './dev-cluster.js';
+import { listPages } from './pages.js';
 
 /** Lets a snippet use `client` without creating one. */
 const GLOBALS = "declare const client: import('@tenure/client').TenureClient;";
@@ -11,22 +12,17 @@ const GLOBALS = "declare const client: import('@tenure/client').TenureClient;";
 const OBJECT_IMPORT = /from '(cloudflare:workers|tenure:objects)'/;
 
 function writeSnippetFiles(outputDirectory: string): string[] {
-  const pages = ['.', 'docs'].flatMap((directory) =>
-    readdirSync(join(ROOT_DIRECTORY, directory)).map((name) => join(directory, name)),
-  );
-  return pages
-    .filter((page) => page.endsWith('.md'))
-    .flatMap((page) => {
-      const markdown = readFileSync(join(ROOT_DIRECTORY, page), 'utf8');
-      return Array.from(
-        markdown.matchAll(/^```(?:ts|typescript)\n(.*?)^```/gms),
-        ([, code = ''], index) => {
-          const path = join(outputDirectory, `${basename(page, '.md')}-${index + 1}.mts`);
-          writeFileSync(path, code);
-          return path;
-        },
-      );
-    });
+  return listPages(['docs']).flatMap((page) => {
+    const markdown = readFileSync(join(ROOT_DIRECTORY, page), 'utf8');
+    return Array.from(
+      markdown.matchAll(/^```(?:ts|typescript)\n(.*?)^```/gms),
+      ([, code = ''], index) => {
+        const path = join(outputDirectory, `${basename(page, '.md')}-${index + 1}.mts`);
+        writeFileSync(path, code);
+        return path;
+      },
+    );
+  });
 }
 
 test('every TypeScript snippet of the documentation passes the strict type check', () => {

@@ -3,7 +3,9 @@ package dev.tenure.wire;
 import dev.tenure.api.Position;
 import java.util.List;
 
-/** A tenure.v1 frame from client to server. docs/client-protocol.md is the specification. */
+/**
+ * A tenure.v1 frame from client to server. docs/reference/client-protocol.md is the specification.
+ */
 public sealed interface ClientFrame {
   /** The WebSocket subprotocol. */
   String SUBPROTOCOL = "tenure.v1";

@@ -3,7 +3,9 @@ package dev.tenure.wire;
 import dev.tenure.api.Position;
 import java.util.List;
 
-/** A tenure.v1 frame from server to client. docs/client-protocol.md is the specification. */
+/**
+ * A tenure.v1 frame from server to client. docs/reference/client-protocol.md is the specification.
+ */
 public sealed interface ServerFrame {
   /**
    * The connection is attached to the object. Repeated after each change of owner.

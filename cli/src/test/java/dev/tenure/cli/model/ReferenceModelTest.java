@@ -21,7 +21,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.slf4j.LoggerFactory;
 
-/** Runs random histories of the object lifecycle against the model. See docs/testing.md. */
+/**
+ * Runs random histories of the object lifecycle against the model. See docs/internals/testing.md.
+ */
 class ReferenceModelTest {
   private static final Logger CORE_LOGGER = (Logger) LoggerFactory.getLogger("dev.tenure.core");
   private static final int DEFAULT_SEED_COUNT = 16;

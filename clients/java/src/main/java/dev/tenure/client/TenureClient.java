@@ -150,7 +150,7 @@ public final class TenureClient implements AutoCloseable {
      * Makes each connection move to its object's owner, if that node has a {@code --public-url}.
      * This saves the forwarding hop. It is off by default because it costs a second handshake and
      * bypasses load balancers. Enable it for long, busy connections that can reach every node; see
-     * journal/moving-to-the-owner.md.
+     * journal/decisions/moving-to-the-owner.md.
      */
     public Builder setMoveToOwner(boolean enabled) {
       movesToOwner = enabled;

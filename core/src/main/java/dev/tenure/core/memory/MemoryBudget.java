@@ -16,7 +16,7 @@ import java.util.function.Predicate;
 
 /**
  * The memory of one node, from which everything that grows with data reserves. See
- * journal/memory-budget.md.
+ * journal/decisions/memory-budget.md.
  *
  * <p>Invariants: large reservations keep the order of {@link WaiterQueues}, and leave room for
  * small ones, which never wait behind a large one. Every wait has a timeout.

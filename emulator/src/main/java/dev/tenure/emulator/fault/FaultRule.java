@@ -14,7 +14,8 @@ import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A filter and the faults for the requests that pass it. docs/emulator.md describes each field.
+ * A filter and the faults for the requests that pass it. docs/internals/emulator.md describes each
+ * field.
  *
  * <p>Thread: safe for any thread.
  */

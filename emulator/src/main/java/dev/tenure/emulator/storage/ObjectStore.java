@@ -113,7 +113,7 @@ public final class ObjectStore implements Closeable {
       LogFile file = openFile(fileNumber);
       file.scan((record, offset, _) -> updateIndex(replayed, record, file, offset));
     }
-    // Inserting in key order avoids most cache misses (journal/emulator.md).
+    // Inserting in key order avoids most cache misses (journal/decisions/emulator.md).
     replayed.entrySet().parallelStream()
         .sorted(Map.Entry.comparingByKey())
         .forEachOrdered(entry -> index.put(entry.getKey(), entry.getValue()));

@@ -12,7 +12,7 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * Fails application code that is about to exhaust the heap. The JVM's own {@link OutOfMemoryError}
  * can strike any thread, so it has to stop the node; this one is thrown only in the code at fault,
- * at the calls that {@link HeapCheckInserter} adds. See journal/heap-exhaustion.md.
+ * at the calls that {@link HeapCheckInserter} adds. See journal/decisions/heap-exhaustion.md.
  *
  * <p>Invariant: nothing fails unless the heap is about to be full even after a collection.
  *

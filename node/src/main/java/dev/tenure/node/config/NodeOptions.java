@@ -19,7 +19,8 @@ import picocli.CommandLine.Option;
 
 /**
  * The one definition of a node's options, variables and file keys; see {@link OptionSources}.
- * {@link NodeConfig} checks the values. docs/configuration.md lists them, and a test compares it.
+ * {@link NodeConfig} checks the values. docs/reference/configuration.md lists them, and a test
+ * compares it.
  */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields that are required or have a default.
 public final class NodeOptions {
@@ -89,7 +90,7 @@ public final class NodeOptions {
   /**
    * Lets clients that opt in skip the forwarding hop. Unset by default, because a node behind a
    * load balancer has no such URL; set it if clients reach each node. See
-   * journal/moving-to-the-owner.md.
+   * journal/decisions/moving-to-the-owner.md.
    */
   @Option(
       names = "--public-url",
@@ -121,7 +122,7 @@ public final class NodeOptions {
 
   /**
    * Saves the set-up of access rules and tokens. Off by default, because a proxy can forward anyone
-   * to a loopback port; set it in development only. See journal/safe-defaults.md.
+   * to a loopback port; set it in development only. See journal/decisions/safe-defaults.md.
    */
   @Option(
       names = "--allow-anonymous",
@@ -212,7 +213,7 @@ public final class NodeOptions {
 
   /**
    * Bounds the bucket's growth. Unset by default, because it deletes data for good; set it if old
-   * versions have no value or must not be kept. See journal/history-layout.md.
+   * versions have no value or must not be kept. See journal/decisions/history-layout.md.
    */
   @Option(
       names = "--history-retention",
@@ -351,7 +352,7 @@ public final class NodeOptions {
 
   /**
    * Unset by default, so that nothing leaves the node; set it to see where a request spends its
-   * time. See journal/object-diagnostics.md.
+   * time. See journal/decisions/object-diagnostics.md.
    */
   @Option(
       names = "--trace-endpoint",

@@ -6,7 +6,7 @@ import picocli.CommandLine.Option;
 public final class TmpfsOption {
   /**
    * Saves the disk's sync time. Off by default, because a power loss then loses confirmed writes;
-   * set it for disposable data only. See journal/safe-defaults.md.
+   * set it for disposable data only. See journal/decisions/safe-defaults.md.
    */
   @Option(
       names = "--allow-tmpfs",

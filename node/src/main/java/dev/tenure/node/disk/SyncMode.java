@@ -8,7 +8,7 @@ public enum SyncMode {
   /**
    * A write to the page cache, then fdatasync. It is used automatically on a file system without
    * direct I/O. It is not the default because it costs more CPU per byte; see
-   * journal/journal-sync-mode.md.
+   * journal/decisions/journal-sync-mode.md.
    */
   BUFFERED
 }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends the chunks of one shard's WebSockets from a single buffer, with one system call and no pass
  * through a pipeline. Sockets share the buffers and the queue, which therefore stay in the CPU's
- * cache. See journal/socket-writes.md.
+ * cache. See journal/decisions/socket-writes.md.
  *
  * <p>Thread: the shard.
  */

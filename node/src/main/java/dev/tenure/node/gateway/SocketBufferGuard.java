@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * Keeps the kernel's buffers of the client connections within the memory that the process leaves.
  * Clients fill them without a call of the node, so they are measured instead of reserved. Beyond
  * the limit, the connections that have transferred nothing for the longest time are reset, and
- * those whose client reads come last. See journal/memory-by-construction.md.
+ * those whose client reads come last. See journal/decisions/memory-by-construction.md.
  *
  * <p>Thread: one of its own. Any thread adds connections.
  */

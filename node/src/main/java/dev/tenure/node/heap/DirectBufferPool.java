@@ -5,7 +5,7 @@ import java.util.Map;
 /**
  * Sizes Netty's pool of direct buffers. By default it keeps up to 8 MiB for each size class and
  * thread after they are freed, which came to 100 MiB of a container of 1 GiB. See
- * journal/memory-by-construction.md.
+ * journal/decisions/memory-by-construction.md.
  */
 public final class DirectBufferPool {
   /** The heap of a container of about 2 GiB. A larger one has room for the default. */

@@ -16,7 +16,7 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * Keeps first-touch page faults off the write path. ZGC would fill its whole maximum heap with
  * garbage before it reuses a page. This class lowers its soft limit to what the load needs, and
- * allocates the pages up to that limit in the background. See journal/heap-sizing.md.
+ * allocates the pages up to that limit in the background. See journal/decisions/heap-sizing.md.
  *
  * <p>Thread: one of its own, until the process ends.
  */

@@ -10,7 +10,8 @@ import java.lang.invoke.MethodHandle;
 
 /**
  * Backs a range of a memory file with huge pages. Most systems give such files none by default, but
- * from Linux 6.1 on a process may ask for them with MADV_COLLAPSE. See journal/heap-sizing.md.
+ * from Linux 6.1 on a process may ask for them with MADV_COLLAPSE. See
+ * journal/decisions/heap-sizing.md.
  *
  * <p>Thread: any.
  */

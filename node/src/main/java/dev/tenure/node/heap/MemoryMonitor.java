@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Checks the budget against the live heap and against the kernel's figures, and reserves the
  * difference as {@link MemoryPurpose#UNTRACKED}. The node then sheds load as in any other shortage.
- * See journal/memory-by-construction.md.
+ * See journal/decisions/memory-by-construction.md.
  *
  * <p>Thread: one of its own, until the process ends.
  */

@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Makes a thread with frequent input sleep between iterations, instead of being woken for each
  * event. Input that arrives meanwhile shares its wake-up, packets and syncs; see
- * journal/batching-delay.md.
+ * journal/decisions/batching-delay.md.
  *
  * <p>Invariant: a thread whose input is rarer than the interval is not delayed. Its sleep would be
  * followed by a wait, which doubles the wake-ups.

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * Assigns a set of loops to as few threads as keep their queueing delay low. A thread's loops are
  * split as soon as it is behind, and two threads are merged when their measured loads have allowed
  * that for a while. Only CPU time counts: a thread that waits for a CPU is not split, because the
- * added thread would wait too. See journal/loop-threads.md.
+ * added thread would wait too. See journal/decisions/loop-threads.md.
  *
  * <p>Invariant: each loop is assigned to exactly one worker. A worker without loops is blocked.
  *

@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Keeps a loop from reading input faster than it answers. An iteration reads every ready socket,
  * but runs a bounded number of turns and sends, so under overload the reads would take all its
- * time, and even Pongs would wait for seconds. See journal/overload.md.
+ * time, and even Pongs would wait for seconds. See journal/decisions/overload.md.
  *
  * <p>Invariant: while work remains, reading takes at most a fifth of the loop's time. A loop
  * without a backlog always reads.

@@ -17,8 +17,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells the Linux scheduler which threads are on the write path. Without it, a thread that wakes on
- * a busy core waits out the running thread's slice of about 3 ms; see journal/write-path.md.
- * Neither class needs a privilege, and other systems ignore both.
+ * a busy core waits out the running thread's slice of about 3 ms; see
+ * journal/decisions/write-path.md. Neither class needs a privilege, and other systems ignore both.
  */
 public enum ThreadClass {
   /** Asks for the shortest slice, with which it preempts on waking (Linux 6.12 and later). */

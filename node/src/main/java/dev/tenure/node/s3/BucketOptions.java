@@ -45,7 +45,7 @@ public final class BucketOptions {
 
   /**
    * Saves distributing keys. Off by default, so that no command contacts a link-local address
-   * unasked; turn it on under an EC2 or ECS role. See journal/s3-adapter.md.
+   * unasked; turn it on under an EC2 or ECS role. See journal/decisions/s3-adapter.md.
    */
   @Option(
       names = "--instance-credentials",
@@ -56,7 +56,7 @@ public final class BucketOptions {
 
   /**
    * Makes compare-and-swap work on some versions of Ceph RGW. Off by default, because HTTP requires
-   * the quotes; turn it on if doctor suggests it. See journal/s3-adapter.md.
+   * the quotes; turn it on if doctor suggests it. See journal/decisions/s3-adapter.md.
    */
   @Option(
       names = "--unquoted-etags",

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * <p>It clones a process that shares the address space and nothing else. That process runs no Java
  * code: it reads from a pipe whose write end only this process has, and exits at the end of file.
  * The unmapping thus happens in that process, after the descriptors are closed. If it is killed
- * too, the node is only noticed later. journal/failure-detection.md has the figures.
+ * too, the node is only noticed later. journal/decisions/failure-detection.md has the figures.
  *
  * <p>Invariant: the holder has no descriptor but its pipe and the heap's file, so it keeps no
  * socket and no file lock.

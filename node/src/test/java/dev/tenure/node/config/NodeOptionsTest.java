@@ -138,9 +138,11 @@ class NodeOptionsTest {
     List<String> expectedRows =
         commandLine.getCommandSpec().options().stream().map(NodeOptionsTest::formatRow).toList();
 
-    assertThat(Files.readAllLines(ROOT.resolve("docs/configuration.md")))
+    assertThat(Files.readAllLines(ROOT.resolve("docs/reference/configuration.md")))
         .filteredOn(line -> line.startsWith("| `--"))
-        .as("docs/configuration.md has these rows:%n%s%n", String.join("\n", expectedRows))
+        .as(
+            "docs/reference/configuration.md has these rows:%n%s%n",
+            String.join("\n", expectedRows))
         .isEqualTo(expectedRows);
   }
 

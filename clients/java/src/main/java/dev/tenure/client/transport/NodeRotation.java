@@ -8,7 +8,8 @@ import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * Rotates over the configured URLs in rendezvous order, as docs/client-protocol.md specifies.
+ * Rotates over the configured URLs in rendezvous order, as docs/reference/client-protocol.md
+ * specifies.
  *
  * <p>Invariant: attempts form rounds of up to three, and each round starts with the first node. A
  * client that was offline therefore returns to that node, and not to an arbitrary one.

@@ -14,7 +14,9 @@ final class SilenceTimeout {
   private static final double GAP_FACTOR = 3;
   private static final double GAP_HALF_LIFE_NANOS = 30e9;
 
-  /** A starved machine has mean delays of 4 to 11 ms; see journal/failure-detection.md. */
+  /**
+   * A starved machine has mean delays of 4 to 11 ms; see journal/decisions/failure-detection.md.
+   */
   private static final double DELAY_FACTOR = 500;
 
   private static final double DELAY_HALF_LIFE_NANOS = 5e9;

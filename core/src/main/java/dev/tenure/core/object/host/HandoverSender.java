@@ -43,7 +43,7 @@ final class HandoverSender<R extends ResidentObject> {
 
   /**
    * An object that has stopped cannot resume, and so waits out a bucket outage. It stops only this
-   * soon after the bucket has answered. See journal/short-moves.md.
+   * soon after the bucket has answered. See journal/decisions/short-moves.md.
    */
   private static final long MAX_BUCKET_ANSWER_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 

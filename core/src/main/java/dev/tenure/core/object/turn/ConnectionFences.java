@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps a socket from resuming with a state that the application has, or would have, changed. A
  * detached socket is missing from {@code getConnections}, and a close or a change can be lost with
  * the owner or the link. Such a socket has to connect again, through the access rule and {@code
- * onOpen}. See journal/resuming-connections.md.
+ * onOpen}. See journal/decisions/resuming-connections.md.
  *
  * <p>Invariant: a fence is a position in the record of the handler's transaction, and a state that
  * was saved before it does not resume. The table is bounded, so an old fence comes to apply to its

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a socket its connection: a new one, one that an earlier activation saved, or one that moves
- * from another socket of its client. See journal/one-connection-per-client.md.
+ * from another socket of its client. See journal/decisions/one-connection-per-client.md.
  *
  * <p>Invariant: a client's earlier connection has ended, with its {@code onClose}, before {@code
  * onOpen} runs for the next. Only a new socket displaces another. One that resumes may have been

@@ -11,7 +11,7 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stored outcome of a Send. See docs/formats.md for the layouts.
+ * The stored outcome of a Send. See docs/internals/formats.md for the layouts.
  *
  * @param checksum that of the payload; null in format version 1
  * @param connection the state that the handler gave to the sender's connection, if it changed it

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the outstanding requests of one source so that their delay stays near a target. It times a
- * few requests in each target interval; see journal/overload.md.
+ * few requests in each target interval; see journal/decisions/overload.md.
  *
  * <p>There is no limit until a queue stands: every sample exceeds the target, and the delay does
  * not fall over two periods in a row. After a pause it jumps once and then falls. From then on each

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when each producer of one shard's output runs. A send costs far more than the bytes in
  * it, so a producer is asked for everything that it has, and asked again only a frame later unless
- * a client waits for an answer. See journal/output-stage.md.
+ * a client waits for an answer. See journal/decisions/output-stage.md.
  *
  * <p>Invariant: an iteration of the shard does a bounded amount of output, in which objects take
  * turns and answers go first. A producer that has to wait accumulates more, so the cost of a write

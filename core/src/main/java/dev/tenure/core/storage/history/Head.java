@@ -139,7 +139,7 @@ public record Head(
    *
    * @param minEpoch the current time in milliseconds. An epoch that only counted claims would be
    *     reused after the bucket has lost this head or a later revision of it (P3). See
-   *     journal/lost-bucket-data.md.
+   *     journal/decisions/lost-bucket-data.md.
    */
   public Head withNewEpoch(ObjectId objectId, @Nullable IncarnationId newOwner, long minEpoch) {
     return new Head(

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Erases the content of the answers in the deduplication tables, for a purge. An entry stays, so
  * that a repeat is still not applied, and an answer without content stays as it is. See
- * docs/formats.md for the layouts.
+ * docs/internals/formats.md for the layouts.
  *
  * <p>Invariant: erasing also rewrites the entries that are erased already. A replay therefore gives
  * the same state whether or not it starts from a snapshot whose answers were erased earlier.

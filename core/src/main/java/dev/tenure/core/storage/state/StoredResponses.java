@@ -7,7 +7,7 @@ import java.util.Arrays;
 
 /**
  * What a purge leaves of the stored answer to an idempotency key. The byte after the request's hash
- * is the tag of the layout; see docs/formats.md.
+ * is the tag of the layout; see docs/internals/formats.md.
  */
 public final class StoredResponses {
   /** Precedes the request's digest. Format version 1 has the answer's tag, 0 or 1, there. */

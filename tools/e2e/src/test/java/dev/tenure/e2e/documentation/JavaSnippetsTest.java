@@ -38,7 +38,7 @@ class JavaSnippetsTest {
   static List<Path> findPagesWithSnippets() throws IOException {
     var pages = new ArrayList<Path>();
     try (Stream<Path> rootFiles = Files.list(ROOT_DIRECTORY);
-        Stream<Path> files = Files.list(ROOT_DIRECTORY.resolve("docs"))) {
+        Stream<Path> files = Files.walk(ROOT_DIRECTORY.resolve("docs"))) {
       for (Path file : Stream.concat(rootFiles, files).toList()) {
         if (file.toString().endsWith(".md") && !JavaSnippet.readAll(file).isEmpty()) {
           pages.add(file);

@@ -49,7 +49,8 @@ class TutorialProjectTest {
   }
 
   private static void addTutorialFiles(Path project) throws IOException {
-    for (JavaSnippet snippet : JavaSnippet.readAll(ROOT_DIRECTORY.resolve("docs/tutorial.md"))) {
+    for (JavaSnippet snippet :
+        JavaSnippet.readAll(ROOT_DIRECTORY.resolve("docs/guide/tutorial.md"))) {
       String name = snippet.findTypeName().orElseThrow();
       String sourceSet = name.endsWith("Test") ? "test" : "main";
       Files.writeString(

@@ -197,7 +197,9 @@ class OperationsTest {
     assertThat(metrics.lines()).allMatch(line -> line.matches("(# \\w+ )?tenure_.*"));
     for (String file :
         List.of(
-            "deploy/prometheus/alerts.yml", "deploy/grafana/tenure.json", "docs/monitoring.md")) {
+            "deploy/prometheus/alerts.yml",
+            "deploy/grafana/tenure.json",
+            "docs/operations/monitoring.md")) {
       assertThat(
               Pattern.compile("tenure_[a-z_]+")
                   .matcher(Files.readString(ROOT.resolve(file)))

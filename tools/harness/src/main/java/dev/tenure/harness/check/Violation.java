@@ -2,7 +2,7 @@ package dev.tenure.harness.check;
 
 /** A broken promise, with the evidence. */
 public record Violation(Promise promise, String description) {
-  /** P1 to P6 of docs/promises.md, and the other guarantees that a fault run checks. */
+  /** P1 to P6 of docs/reference/promises.md, and the other guarantees that a fault run checks. */
   public enum Promise {
     P1_DURABLE,
     P2_ONE_OWNER,

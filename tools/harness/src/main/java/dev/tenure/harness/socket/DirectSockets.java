@@ -12,8 +12,8 @@ import java.util.ArrayDeque;
 /**
  * The WebSockets of one generator thread, directly on epoll. With tens of thousands of sockets, the
  * cache misses in a Netty channel and its pipeline cost nearly as much as the system calls
- * (journal/load-generator.md). Reads are deferred to {@link #serveReadySockets}, so that a burst of
- * input does not delay a scheduled write, nor a viewer's input a writer's confirmation.
+ * (journal/decisions/load-generator.md). Reads are deferred to {@link #serveReadySockets}, so that
+ * a burst of input does not delay a scheduled write, nor a viewer's input a writer's confirmation.
  *
  * <p>Thread: the event loop, which must use Netty's epoll transport.
  */
