@@ -1,6 +1,6 @@
 # Build from an unpacked release archive, and add the application in a derived image:
-#   docker build -f deploy/Dockerfile -t tenure:0.2.0 .
-#   FROM tenure:0.2.0
+#   docker build -f deploy/Dockerfile -t tenure:0.3.0 .
+#   FROM tenure:0.3.0
 #   COPY target/app.jar /app/app.jar
 FROM eclipse-temurin:25-jre
 

@@ -42,7 +42,7 @@ spec:
       # to its pods from version 1.35 on. Remove this in a cluster without zone labels.
       initContainers:
         - name: check-zone
-          image: &image tenure:0.2.0
+          image: &image tenure:0.3.0
           command: [sh, -c, 'test -n "$TENURE_ZONE" || { echo "$0" >&2; exit 1; }', 'The pod has no label topology.kubernetes.io/zone; see docs/operations/operations.md#zones-in-kubernetes']
           terminationMessagePolicy: FallbackToLogsOnError
           env:
