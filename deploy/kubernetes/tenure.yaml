@@ -10,7 +10,7 @@ spec:
   replicas: 3
   # After a mass restart, a recovery needs the other pods' disks, so none may wait for another.
   podManagementPolicy: Parallel
-  # One pod at a time. With OnDelete, `tenure restart` takes a zone at a time; see docs/operations/operations.md#upgrade.
+  # One pod at a time. With OnDelete, `tenure restart` takes a zone at a time; see docs/operations/deploying.md#kubernetes.
   updateStrategy: { type: RollingUpdate }
   selector:
     matchLabels: { app: tenure }

@@ -1,4 +1,4 @@
-# Alert rules for a scrape job named "tenure". `runbook` is a section of docs/operations/operations.md.
+# Alert rules for a scrape job named "tenure". `runbook` is a section of docs/operations/runbook.md.
 # increase() misses an event before a process's first scrape, so a young process is judged by its count.
 groups:
   - name: tenure
@@ -84,7 +84,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: Objects are refused, because no node runs their schema version.
-          runbook: Upgrade
+          runbook: Refused schema version
       - alert: TenureEnsembleIncomplete
         expr: tenure_ensemble_size < clamp_max(tenure_members, 3) and tenure_ready == 1
         for: 2m

@@ -35,7 +35,7 @@ final class StoreUser {
       Pattern.compile(
           "needs (\\d+) bytes of memory \\(load\\).* at most (\\d+), of a budget of (\\d+)");
 
-  /** The part of a node's budget that one object can have, from docs/operations/placement.md. */
+  /** The part of a node's budget that one object can have, from docs/operations/memory.md. */
   private static final int MAX_OBJECT_PERCENT = 55;
 
   enum Operation {
