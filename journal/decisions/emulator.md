@@ -56,3 +56,17 @@ bytes a key under G1. PUTs of 4 MB on 8 connections reach 520 MB/s.
 We planned every fault in both modes. But the SDK signs `If-Match`, `Range` and the query string, so
 a proxy without the secret key cannot drop a precondition or shorten a page. Those faults are refused
 with `--upstream` rather than silently skipped.
+
+## Capacity of the first release
+
+These
+figures are lower bounds: `wrk` over loopback, with `-XX:ActiveProcessorCount=4`, on a 32-vCPU AMD
+EPYC virtual machine that was running other work.
+
+| With 3.1 million objects | |
+|---|---|
+| Create-only PUT of 300 bytes, 64 connections | 29,000/s, p99 4.9 ms |
+| The same with the `s3` profile, 900 connections | 16,000/s |
+| GET, 64 connections | 63,000/s |
+| PUT of 4 MB, 8 connections | 520 MB/s |
+| Restart | 17 s |

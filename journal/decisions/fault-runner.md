@@ -130,3 +130,38 @@ three runs each, which is weak evidence, since five runs without the change had 
 
 The first two used the load from before the mutants, which resent few applied writes. Neither could have found the
 isolation defects, because an episode heals its partition before it asks for progress.
+
+## The failure that each scenario reproduces
+
+| How systems of this kind have failed | Scenario |
+|---|---|
+| A restart after a fence uploads beyond a gap | `restart-after-fence` |
+| A woken object overwrites its own history | `evict-and-wake` |
+| A long outage uses up the grace for late disks | `late-mass-restart` |
+| Disks are looked for under old names and addresses | `swapped-disks` |
+| Lost positions are reused, and clients are not told | `declared-loss`, `late-salvage` |
+| An empty replacement disk votes | `old-disk-returns` |
+| Runs of 409 fence a node | `conflict-runs`, `ambiguous-writes` |
+| Two failed renewals end a lease | `short-outages` |
+| A large tail never finishes its transfer | `large-tail` |
+| Follower logs are never trimmed | `bounded-disks`, `full-disk` |
+| A restore starts over for each request that times out | `long-history` |
+| A half-broken node or zone keeps its clients waiting | `large-packets-lost`, `one-way-loss`, `blocked-lane`, `lossy-node`, `zone-loses-peers`, `zone-loses-uplink`, `large-uploads-fail`, `denied-operations`, `slow-cpu`, `slow-disk` |
+| A silent owner keeps its objects | `paused-owner`, `paused-fleet`, `isolated-owner`, `undialable-owner`, `unaware-owner`, `partial-partitions`, `node-without-bucket` |
+| Activations starve lease renewal | `mass-activation` |
+| An idle owner keeps a follower that has left | `idle-ensemble-change` |
+| A late renewal, or a drain during a failed restore, drops a tail | `late-renewal`, `shutdown-in-failed-restore` |
+| The store ignores preconditions | `ignored-preconditions` |
+| Writes after a restore are not backed up | `rebuild-from-bucket`, `rolling-replacement`, `single-node` |
+| The fence is collected while its writer is paused | `paused-owner` |
+| A damaged replica cuts off confirmed writes | `corrupt-journal`, `corrupt-identity`, `rolled-back-disk`, `wipe-in-outage`, `wipe-in-outage-of-two` |
+| One hung replica blocks recovery | `hung-follower` |
+| Replacing replicas while uploads stall loses log | `stalled-uploads` |
+| A crash during a trim or a recovery leaves a gap | `crash-loop`, `bounded-disks` |
+| A disk or a peer joins the wrong cluster | `foreign-disk`, `foreign-peer` |
+| Two nodes run on copies of one disk | `duplicate-disk` |
+| The backlog of an outage exhausts the memory | `log-limit`, `disk-backlog` |
+| A new fleet waits for members that are all dead | `subset-returns` |
+| The store is down for long, or for writes only, and returns slowly | `long-outage` |
+
+An hour of `random-mix` on commit `3d10389` had 1,063,221 writes, 2,255 epoch changes and no violation.

@@ -127,3 +127,39 @@ rules, since a new class loader starts with cold code and hundreds of seeds woul
 
 A seed is about 30 s of virtual time and 14,000 events, and takes 55 ms of CPU on a busy machine. Encoding
 and decoding leases as JSON is 37% of that.
+
+## Rare paths in 200,000 seeds
+
+One run of 200,000 seeds on commit `b782b39` covered 1,708 hours of virtual time in about 4 CPU hours. No seed
+broke a promise. Two failed the progress check; both causes are fixed, and `EnsembleRaceScenarioTest` covers them.
+
+| Rare path | Seeds | Rare path | Seeds |
+|---|---|---|---|
+| Joint ensemble | 200,000 | Loss declared | 23,040 |
+| Crash during a recovery | 56,602 | Client told of a divergence | 29,521 |
+| Two recoverers close one log | 42,983 | Salvage | 1,094 |
+| Final segment adopted | 89,265 | Claim lost to another node | 28,201 |
+| Seal answered "unknown" | 26,809 | Late claim (R14) | 7,303 |
+
+## Simulated fleets of 6, 60 and 600 nodes, before 0.3.0
+
+`bin/simulate scale N` uses the default timeouts, S3's latency, and two objects per node with one socket
+and one write a second each. CPU and bucket throughput are unlimited. Figures are means per node.
+The 600-node run takes about six minutes.
+
+| | 6 nodes | 60 nodes | 600 nodes |
+|---|---|---|---|
+| Steady state: bucket requests a minute | 98 | 103 | 109 |
+| Steady state: listed keys a minute | 228 | 1,173 | 1,431 |
+| Steady state: frames a minute | 1,422 | 2,306 | 2,320 |
+| Steady state: outgoing connections | 8.5 | 64 | 605 |
+| One node killed: time until every object takes a write | 0.21 s | 0.34 s | 0.33 s |
+| All restarted within 5 s: time until every object takes a write | 2.4 s | 5.5 s | 5.8 s |
+| Restart: bucket requests | 64 | 105 | 137 |
+| Restart: listed keys | 17 | 612 | 11,647 |
+| Restart: frames, and lease notices among them | 101, 15 | 306, 78 | 1,245, 761 |
+| Restart: connection attempts, mean and maximum | 37, 63 | 168, 1,244 | 798, 5,628 |
+
+In steady state a node's requests, listed keys and frames level off. It keeps a connection to every peer, because any
+gateway forwards to any owner. A restart of the whole fleet costs each node listed keys, notices and connections in
+proportion to the fleet, once.
