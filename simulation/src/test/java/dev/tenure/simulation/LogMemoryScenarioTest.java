@@ -22,6 +22,7 @@ import java.util.Map;
 import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that follow or recover logs which are larger than their memory for logs. */
@@ -33,8 +34,9 @@ class LogMemoryScenarioTest {
 
   private final SimulatedCluster cluster = SimulatedCluster.startNodes(3, 1);
 
-  @Test
-  void nodesThatRestartWithLessMemoryRecoverEachLogInPartitions() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodesThatRestartWithLessMemoryRecoverEachLogInPartitions(boolean hasIndexFiles) {
     Map<ObjectId, Position> positions = new LinkedHashMap<>();
     for (int index = 0; index < 1200; index++) {
       ObjectId objectId = Ledger.getObjectId(index % 150);
@@ -43,15 +45,16 @@ class LogMemoryScenarioTest {
     cluster.runFor(Duration.ofSeconds(5));
     cluster.getNodes().forEach(SimulatedNode::kill);
     cluster.getFleet().setConfig(SMALL_CONFIG);
-    cluster.getNodes().forEach(LogMemoryScenarioTest::refuseIndexFiles);
+    if (!hasIndexFiles) {
+      cluster.getNodes().forEach(LogMemoryScenarioTest::refuseIndexFiles);
+    }
     var recoveryBytes = new LongSummaryStatistics();
     var logBytes = new LongSummaryStatistics();
     for (SimulatedNode node : cluster.getNodes()) {
       node.setEventListener(
           event -> {
             recoveryBytes.accept(node.isReady() ? getUsedBytes(node, MemoryPurpose.RECOVERY) : 0);
-            logBytes.accept(
-                event.equals("log_scanned") ? getUsedBytes(node, MemoryPurpose.LOG) : 0);
+            logBytes.accept(node.isReady() ? getUsedBytes(node, MemoryPurpose.LOG) : 0);
           });
       node.start();
     }
@@ -60,8 +63,13 @@ class LogMemoryScenarioTest {
         (id, position) -> assertThat(cluster.read(id).position()).isEqualTo(position));
     cluster.checkFinalState();
 
-    assertThat(logBytes.getMax()).isLessThanOrEqualTo(3L * MAX_LOG_BYTES);
-    assertThat(cluster.getEventCount("log_scanned")).isGreaterThan(20);
+    if (hasIndexFiles) {
+      // Their directories may take 1 MiB in any heap, and make a scan unnecessary.
+      assertThat(cluster.getEventCount("log_scanned")).isZero();
+    } else {
+      assertThat(logBytes.getMax()).isBetween(1L, 3L * MAX_LOG_BYTES);
+      assertThat(cluster.getEventCount("log_scanned")).isGreaterThan(20);
+    }
     assertThat(cluster.getEventCount("loss_declared")).isZero();
     assertThat(recoveryBytes.getMax()).isBetween(1L, (long) MAX_LOG_BYTES);
     assertThat(cluster.getNodes())
@@ -69,8 +77,9 @@ class LogMemoryScenarioTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void nodesThatRestartWithLessMemoryStreamATailThatExceedsIt(boolean isDrainedFirst) {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void nodesThatRestartWithLessMemoryStreamATailThatExceedsIt(
+      boolean isDrainedFirst, boolean hasIndexFiles) {
     Position last = Position.START;
     for (int count = 0; count < 1500; count++) {
       last = cluster.writeAndWaitForAck(Ledger.getObjectId(0)).position();
@@ -79,7 +88,9 @@ class LogMemoryScenarioTest {
     cluster.getNodes().forEach(SimulatedNode::kill);
     cluster.getFleet().setConfig(SMALL_CONFIG);
     cluster.getFleet().setMemoryBudgetBytes(1 << 20);
-    cluster.getNodes().forEach(LogMemoryScenarioTest::refuseIndexFiles);
+    if (!hasIndexFiles) {
+      cluster.getNodes().forEach(LogMemoryScenarioTest::refuseIndexFiles);
+    }
     var heldBytes = new LongSummaryStatistics();
     for (SimulatedNode node : cluster.getNodes()) {
       node.setEventListener(
@@ -94,7 +105,8 @@ class LogMemoryScenarioTest {
     cluster.checkFinalState();
 
     assertThat(heldBytes.getMax()).isLessThanOrEqualTo(MAX_LOG_BYTES);
-    assertThat(cluster.getEventCount("tail_page_scanned")).isGreaterThan(5);
+    assertThat(cluster.getEventCount("tail_page_scanned"))
+        .matches(count -> hasIndexFiles ? count == 0 : count > 5);
     assertThat(cluster.getEventCount("tail_window_uploaded")).isGreaterThan(5);
     assertThat(cluster.getEventCount("loss_declared")).isZero();
   }

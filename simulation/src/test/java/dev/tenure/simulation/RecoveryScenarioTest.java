@@ -12,6 +12,7 @@ import dev.tenure.simulation.fleet.DataDirectory;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketStore;
 import dev.tenure.simulation.port.Volume;
+import dev.tenure.simulation.workload.HttpClient;
 import dev.tenure.simulation.workload.Ledger;
 import java.time.Duration;
 import java.util.Map;
@@ -235,7 +236,10 @@ class RecoveryScenarioTest {
             new Member(
                 owner.getLogStatus().incarnation(), owner.getCore().getContext().localPeer()));
     owner.getBucketFaults().unavailablePrefix = "logs/";
-    Observation write = cluster.writeAndWaitForAck(OBJECT_ID);
+    HttpClient client = cluster.createHttpClient(OBJECT_ID);
+    Observation write =
+        cluster.waitForAnswer(
+            onAnswer -> client.writeIdempotently(Command.Kind.WRITE, 0, 0, onAnswer));
     cluster.crashNodeAndWipeDisk(owner);
     recoverer.getTraffic().runAfterOutputs(stepCount, recoverer::losePower);
     BucketStore bucket = cluster.getFleet().getBucket();
@@ -247,8 +251,11 @@ class RecoveryScenarioTest {
     cluster.runFor(Duration.ofSeconds(stepCount % 4));
     recoverer.start();
 
-    // The crash of an heir is a second takeover, whose probation adds records of the host.
-    assertThat(cluster.read(OBJECT_ID).execution()).isEqualTo(write.execution());
+    // The client presents the write's position, which must therefore be in the history.
+    Observation read = cluster.waitForAnswer(client::read);
+    assertThat(read.execution()).isEqualTo(write.execution());
+    // The crash of an heir is a second takeover, whose probation adds a record of the host.
+    assertThat(read.position().sequence() - write.position().sequence()).isBetween(0L, 1L);
     cluster.waitUntil("the log is removed", () -> bucket.wasDeleted(memberKey));
     return true;
   }

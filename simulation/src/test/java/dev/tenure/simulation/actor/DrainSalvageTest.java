@@ -19,6 +19,7 @@ import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.objects.BucketAccess;
 import dev.tenure.simulation.port.BucketStore;
+import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -145,9 +146,8 @@ class DrainSalvageTest extends DamageFixture {
     assertThat(listSalvagedPositions()).containsExactlyInAnyOrder(first, second);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void revivesNothingFromBeforeADeletionAndAnImportAtAHigherSequence(boolean hasWitness) {
+  /** Returns the positions of a write, of the deletion, and of a write that follows the import. */
+  private List<Position> writeAroundDeletionAndImport() {
     Position deleted = writeInNewEpoch("put secret 1");
     Position deletion = writeInNewEpoch("delete-object");
     objects.waitUntil("the object is deleted", () -> objects.readHead(FIRST).id() == null);
@@ -158,14 +158,32 @@ class DrainSalvageTest extends DamageFixture {
             FIRST, 1, new Position(deletion.epoch(), 50), List.of(batch), AppliedWork.NONE));
     Position later = writeInNewEpoch("put a 1");
     waitForWitness();
+    return List.of(deleted, deletion, later);
+  }
+
+  @Test
+  @ExpectedFailure(message = "the salvage after a deletion in the same log")
+  void keepsNothingFromBeforeADeletionAndAnImportWithoutAWitness() {
+    List<Position> positions = writeAroundDeletionAndImport();
+
+    killOwnerAndDrain(Map.of(), HeadWitness.PREFIX);
+
+    assertThat(listSalvagedPositions())
+        .as("the salvage after a deletion in the same log")
+        .containsExactly(positions.getLast());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revivesNothingFromBeforeADeletionAndAnImportAtAHigherSequence(boolean hasWitness) {
+    List<Position> positions = writeAroundDeletionAndImport();
 
     killOwnerAndDrain(Map.of(), hasWitness ? HEAD_KEY : HeadWitness.PREFIX);
 
     if (hasWitness) {
-      assertThat(listSalvagedPositions()).containsExactly(later);
+      assertThat(listSalvagedPositions()).containsExactly(positions.getLast());
     } else {
-      // The gap could as well hold writes on another node.
-      assertThat(listSalvagedPositions()).containsExactly(deleted, deletion, later);
+      assertThat(listSalvagedPositions()).isEqualTo(positions);
       checkRefusal();
       checkRepairWithLoss("");
       checkFailure(new ObjectCommand.ApplySalvage(true, List.of()), "would delete the object");

@@ -371,24 +371,44 @@ class KeptSalvageTest {
         .isLessThan(newer.sequence());
   }
 
-  @Test
-  void deletesAnObjectWhileItsPurgeReadsSalvage() {
-    DataDirectory disk = objects.loseWrites(FIRST, () -> objects.post(FIRST, "put a secret"));
+  /** A purge deletes a key whose writes it covers, and reads one that also has a later write. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletesAnObjectWhileItsPurgeErasesSalvage(boolean coversAllWrites) {
+    var betweenMillis = new AtomicLong();
+    DataDirectory disk =
+        objects.loseWrites(
+            FIRST,
+            () -> {
+              objects.post(FIRST, "put a secret");
+              objects.runFor(Duration.ofMillis(10));
+              betweenMillis.set(objects.world.getWallMillis());
+              objects.runFor(Duration.ofMillis(10));
+              objects.post(FIRST, "put a later");
+            });
     objects.post(FIRST, "clear");
     objects.returnDisk(disk);
-    listSalvageKeys().forEach(objects::setUnavailablePrefix);
+    assertThat(listSalvageKeys()).hasSize(1);
+    objects.setUnavailablePrefix(listSalvageKeys().getFirst());
     SimulatedNode owner = objects.findOwner(FIRST);
     var host = owner.getCore().getShard(FIRST).getObjectHost();
-    var purge = new ObjectCommand.Purge(new HistoryPoint.AtSequence(Long.MAX_VALUE));
+    var purge =
+        new ObjectCommand.Purge(
+            coversAllWrites
+                ? new HistoryPoint.AtSequence(Long.MAX_VALUE)
+                : new HistoryPoint.AtTime(betweenMillis.get()));
+    var results = new ArrayList<ObjectCommand.Result>();
 
     for (ObjectCommand command : List.of(purge, new ObjectCommand.Delete())) {
-      owner.getLoop(FIRST).runTask(() -> host.execute(FIRST, command, _ -> {}));
+      assertThat(results).as("the purge's result before the deletion").isEmpty();
+      owner.getLoop(FIRST).runTask(() -> host.execute(FIRST, command, results::add));
       objects.runFor(Duration.ofSeconds(3));
     }
     assertThat(objects.getEventCount("object_deleted")).isEqualTo(1);
     objects.setUnavailablePrefix(null);
     objects.runFor(Duration.ofSeconds(30));
 
+    assertThat(results).hasSize(2).anyMatch(ObjectCommand.Done.class::isInstance);
     assertThat(countSalvagedWrites()).isZero();
   }
 

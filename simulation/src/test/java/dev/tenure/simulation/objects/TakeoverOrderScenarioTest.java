@@ -13,15 +13,15 @@ import dev.tenure.wire.FormatVersion;
 import java.time.Duration;
 import java.util.ArrayList;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A failover serves the objects with waiting writes before those with idle sockets. */
 class TakeoverOrderScenarioTest {
-  @ParameterizedTest(name = "the sockets are at the dead node: {0}")
-  @ValueSource(booleans = {true, false})
-  void writesPassTheIdleObjectsOfADeadNode(boolean areSocketsAtOwner) {
-    // This format has no heirs, so each object waits for the bucket, and the order shows.
-    var notes = new NoteFleet(3, ActivationConfig.createDefault(), FormatVersion.MIN_ENABLED);
+  @ParameterizedTest(name = "the sockets are at the dead node: {0}; it has heirs: {1}")
+  @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+  void writesPassTheIdleObjectsOfADeadNode(boolean areSocketsAtOwner, boolean hasHeirs) {
+    int format = hasHeirs ? FormatVersion.SUCCESSION : FormatVersion.MIN_ENABLED;
+    var notes = new NoteFleet(3, ActivationConfig.createDefault(), format);
     SimulatedNode dead = notes.fleet.getNodes().getFirst();
     var clients = new ArrayList<SimulatedClient>();
     for (int index = 0; clients.size() < 300; index++) {
@@ -58,8 +58,12 @@ class TakeoverOrderScenarioTest {
 
     notes.waitUntil("the writes are answered", () -> results.size() == 10);
 
-    assertThat(notes.getEventCount("object_claimed_with_tail")).isLessThan(lostCount);
+    // An heir waits for no bucket write, so its idle objects may have started by now.
+    if (!hasHeirs) {
+      assertThat(notes.getEventCount("object_claimed_with_tail")).isLessThan(lostCount);
+    }
     notes.fleet.runFor(Duration.ofSeconds(2));
-    assertThat(notes.getEventCount("object_claimed_with_tail")).isEqualTo(lostCount);
+    assertThat(notes.getEventCount(hasHeirs ? "object_inherited" : "object_claimed_with_tail"))
+        .isEqualTo(lostCount);
   }
 }

@@ -3,6 +3,7 @@ package dev.tenure.core.storage.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Position;
+import dev.tenure.testing.ExpectedFailure;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -23,8 +24,15 @@ class ExpiredRequestsTest {
   }
 
   @Test
-  void forgetsTheOldestKeysToStayWithinItsBound() {
-    assertThat(state.isIdempotencyKeyExpired("user", "key-0")).isFalse();
+  @ExpectedFailure(message = "the first key is remembered")
+  void remembersAKeyAfterAnyNumberOfLaterKeys() {
+    assertThat(state.isIdempotencyKeyExpired("user", "key-0"))
+        .as("the first key is remembered")
+        .isTrue();
+  }
+
+  @Test
+  void staysWithinItsBound() {
     assertThat(state.getByteSize()).isBetween(512L << 10, 544L << 10);
   }
 }
