@@ -13,8 +13,11 @@
 | Keep 16 times as many fingerprints | It only moves the bound. Expiry is part of the replay, so histories of earlier formats would need the earlier bound. |
 | Read the time from a key that is a UUID of version 7 | It needs no header, but refuses programs that use an old row's id as the key. |
 
-- **Why it is in the fault model.** An exact answer for any number of opaque keys needs storage that grows with them. In the state, that ends in a limit
+- **Why it was moved to the fault model.** An exact answer for any number of opaque keys needs storage that grows with them. In the state, that ends in a limit
   at which a program that follows the docs is refused for good. In the bucket, a new key's write needs a GET of 25 ms, and fails in an outage, which a resident object is promised to outlast.
   So a node must forget, refuse, or depend on the bucket. It forgets, and only a key that is over 24 hours old and whose sender did not state a time.
   This is a choice between promises, and not a lack of evidence like the other rows.
-- **Tests.** `IdempotencyTimeTest`, and `ExpiredRequestsTest` for what remains.
+- **Why it is a known issue again.** A review by a model that wrote none of this confirmed the counting argument, and found no hole in the fix: the expiry clock advances by at most an hour for each record, so a clock jump expires nothing early.
+  It rejected the classification. The case needs no fault. The evidence exists, in the key's own record, for as long as the history is retained. And the alternatives were overstated: only keys without a time
+  would have to be refused, and behind a filter only its false positives would read the bucket, whose refusal in an outage the promises allow. Forgetting is the cheapest choice, and stays, but it is a wrong answer.
+- **Tests.** `IdempotencyTimeTest`, and an expected failure in `ExpiredRequestsTest` for what remains.
