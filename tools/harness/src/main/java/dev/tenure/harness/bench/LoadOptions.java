@@ -258,7 +258,7 @@ public final class LoadOptions {
   }
 
   /** Returns the processes that the profile's sockets need. */
-  int getNeededProcessCount() {
+  public int getNeededProcessCount() {
     double socketsPerBoard = profile == Profile.SIMPLE ? 1 : WhiteboardWorkload.MEAN_PARTICIPANTS;
     return (int) Math.ceil(socketsPerBoard * getBoardCount() / SOCKETS_PER_PROCESS);
   }

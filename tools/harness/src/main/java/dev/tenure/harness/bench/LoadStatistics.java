@@ -60,12 +60,16 @@ public final class LoadStatistics {
     }
   }
 
-  /** Returns the confirmation latencies of all boards that {@code ownerName} did not own first. */
-  public Histogram getLatenciesWithoutOwner(String ownerName) {
+  /**
+   * Returns the confirmation latencies of all boards whose first owner is not in {@code
+   * ownerNames}.
+   */
+  public Histogram getLatenciesWithoutOwners(List<String> ownerNames) {
     var sum = new Histogram(3);
     histograms.forEach(
         (name, histogram) -> {
-          if (name.startsWith(OWNER_PREFIX) && !name.equals(OWNER_PREFIX + ownerName)) {
+          if (name.startsWith(OWNER_PREFIX)
+              && !ownerNames.contains(name.substring(OWNER_PREFIX.length()))) {
             sum.add(histogram);
           }
         });

@@ -23,6 +23,7 @@ public final class ClusterOptions {
   private final List<String> nodeArguments = new ArrayList<>();
   private @Nullable Path temporaryBucketDirectory;
   private int nodeCount = 3;
+  private int zoneCount = 1;
   private @Nullable Path applicationJar;
   private String nodeJavaOptions = SMALL_JAVA_OPTIONS;
   private String addedNodeJavaOptions = "";
@@ -52,6 +53,12 @@ public final class ClusterOptions {
   /** With 0, only the emulator starts. */
   public ClusterOptions setNodeCount(int count) {
     nodeCount = count;
+    return this;
+  }
+
+  /** With more than 1, the nodes are assigned to zones in turn. */
+  public ClusterOptions setZoneCount(int count) {
+    zoneCount = count;
     return this;
   }
 
@@ -113,6 +120,10 @@ public final class ClusterOptions {
 
   int getNodeCount() {
     return nodeCount;
+  }
+
+  int getZoneCount() {
+    return zoneCount;
   }
 
   List<String> getNodeArguments() {

@@ -40,6 +40,10 @@ public final class LocalNode extends ServerProcess {
     return name;
   }
 
+  public int getZoneIndex() {
+    return index % options.getZoneCount();
+  }
+
   public URI getUrl() {
     return URI.create(
         (options.usesClientTls() ? "https" : "http") + "://127.0.0.1:" + ports.client());
@@ -120,6 +124,9 @@ public final class LocalNode extends ServerProcess {
     arguments.addAll(List.of("--public-url", getUrl().toString()));
     arguments.addAll(List.of("--peer-listen", "127.0.0.1:" + ports.peer()));
     arguments.addAll(List.of("--admin-listen", "127.0.0.1:" + ports.admin()));
+    if (options.getZoneCount() > 1) {
+      arguments.addAll(List.of("--zone", "zone-" + getZoneIndex()));
+    }
     arguments.addAll(options.getNodeArguments());
     arguments.addAll(extraArguments);
     ProcessBuilder builder = options.createProcessBuilder(arguments);

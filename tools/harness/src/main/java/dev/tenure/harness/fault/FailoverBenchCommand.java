@@ -1,5 +1,6 @@
 package dev.tenure.harness.fault;
 
+import dev.tenure.harness.bench.GeneratorProcesses;
 import dev.tenure.harness.bench.LoadOptions;
 import dev.tenure.harness.bench.LoadReport;
 import dev.tenure.harness.bench.LoadRun;
@@ -15,11 +16,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -57,10 +63,12 @@ final class FailoverBenchCommand implements Callable<Integer> {
 
   @Mixin private final LoadOptions load = new LoadOptions();
 
+  @Spec private CommandSpec spec = CommandSpec.create();
+
   private boolean allTrialsClean = true;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     load.validate();
     if (trialCount < 1 || clusterOptions.getNodeCount() < 2) {
       throw new IllegalArgumentException("--trials must be at least 1, and --nodes at least 2");
@@ -68,18 +76,19 @@ final class FailoverBenchCommand implements Callable<Integer> {
     Path directory = clusterOptions.createRunDirectory();
     ClusterOptions options =
         new ClusterOptions(directory)
+            .setZoneCount(fault.getZoneCount())
             .setSeparateGroupIds(PrivateNamespaces.isAvailable())
             .addNodeArguments("--idle-timeout", "1s");
     ObjectNode result = JsonNodeFactory.instance.objectNode().put("fault", fault.name());
     try (LocalCluster cluster = clusterOptions.startCluster(options)) {
       if (!skipReference) {
         // The first run only warms the nodes' compilers.
-        runTrial(cluster, TrialFault.NONE, 0);
-        result.set("reference", runTrial(cluster, TrialFault.NONE, 0));
+        runTrial(cluster, directory, TrialFault.NONE, 0);
+        result.set("reference", runTrial(cluster, directory, TrialFault.NONE, 0));
       }
       ArrayNode trials = result.putArray("trials");
       for (int index = 0; index < trialCount; index++) {
-        trials.add(runTrial(cluster, fault, index));
+        trials.add(runTrial(cluster, directory, fault, index));
       }
       List<Double> sorted =
           trials
@@ -102,7 +111,9 @@ final class FailoverBenchCommand implements Callable<Integer> {
     return 0;
   }
 
-  private JsonNode runTrial(LocalCluster cluster, TrialFault trialFault, int trialIndex) {
+  private JsonNode runTrial(
+      LocalCluster cluster, Path directory, TrialFault trialFault, int trialIndex)
+      throws IOException, InterruptedException {
     LocalNode victim = cluster.getNodes().get(trialIndex % clusterOptions.getNodeCount());
     var target =
         new TrialFault.Target(
@@ -131,34 +142,56 @@ final class FailoverBenchCommand implements Callable<Integer> {
     if (trialFault == TrialFault.OUTAGE || trialFault == TrialFault.LONG_OUTAGE) {
       loadDuration = loadDuration.plus(LOAD_AFTER_BUCKET_FAULT);
     }
-    LoadRun run = LoadRun.start(load, () -> urls, loadDuration, Instant.EPOCH);
-    long faultStartNanos = run.waitForMeasurementStartNanos() + LOAD_BEFORE_FAULT.toNanos();
-    TrialFault.sleepUntil(faultStartNanos);
-    trialFault.inject(target, faultStartNanos + duration.toNanos());
-    long stepsMillis = Duration.ofNanos(System.nanoTime() - faultStartNanos).toMillis();
-    TrialFault.sleepUntil(faultStartNanos + duration.toNanos());
-    target.setBucketFaults();
-    LoadReport report = run.waitForReport();
+    var stepsMillis = new AtomicLong();
+    LoadReport report =
+        runLoad(
+            urls,
+            loadDuration,
+            directory,
+            measurementStartNanos -> {
+              long faultStartNanos = measurementStartNanos + LOAD_BEFORE_FAULT.toNanos();
+              TrialFault.sleepUntil(faultStartNanos);
+              trialFault.inject(target, faultStartNanos + duration.toNanos());
+              stepsMillis.set(Duration.ofNanos(System.nanoTime() - faultStartNanos).toMillis());
+              TrialFault.sleepUntil(faultStartNanos + duration.toNanos());
+              target.setBucketFaults();
+            });
 
     target.firewall().heal();
-    if (victim.isPaused()) {
-      victim.resume();
-    }
+    cluster.getNodes().stream().filter(LocalNode::isPaused).forEach(LocalNode::resume);
     cluster.startStoppedNodes();
     allTrialsClean &= report.isClean();
-    return describeTrial(trialFault, report, victim, LOAD_BEFORE_FAULT.plus(duration))
-        .put("faultStepsMillis", stepsMillis);
+    return describeTrial(
+            trialFault, report, fault.listVictims(target), LOAD_BEFORE_FAULT.plus(duration))
+        .put("faultStepsMillis", stepsMillis.get());
+  }
+
+  /**
+   * Runs the load in this process, whose code stays compiled between trials, unless its sockets
+   * need several. {@code onScheduled} gets the {@link System#nanoTime} at which measuring starts.
+   */
+  private LoadReport runLoad(
+      List<URI> urls, Duration duration, Path directory, LongConsumer onScheduled)
+      throws IOException, InterruptedException {
+    if (load.getNeededProcessCount() == 1) {
+      LoadRun run = LoadRun.start(load, () -> urls, duration, Instant.EPOCH);
+      onScheduled.accept(run.waitForMeasurementStartNanos());
+      return run.waitForReport();
+    }
+    try (var generators = new GeneratorProcesses(load)) {
+      generators.start(
+          Objects.requireNonNull(spec.mixins().get("load")), urls, duration, directory);
+      onScheduled.accept(generators.startLoad());
+      return generators.waitForReport();
+    }
   }
 
   private static ObjectNode describeTrial(
-      TrialFault trialFault, LoadReport report, LocalNode victim, Duration faultEnd) {
-    ObjectNode trial = report.toJson().put("victim", victim.getName());
+      TrialFault trialFault, LoadReport report, List<LocalNode> victims, Duration faultEnd) {
+    List<String> victimNames = victims.stream().map(LocalNode::getName).toList();
+    ObjectNode trial = report.toJson().put("victim", String.join(",", victimNames));
     double otherOwnersMillis =
-        (double)
-                report
-                    .statistics()
-                    .getLatenciesWithoutOwner(victim.getName())
-                    .getValueAtPercentile(99)
+        (double) report.statistics().getLatenciesWithoutOwners(victimNames).getValueAtPercentile(99)
             / 1000;
     double slowestMillis = trial.at("/slowestWrite/millis").asDouble();
     double slowestEndMillis =

@@ -4,6 +4,7 @@ import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
 import dev.tenure.harness.cluster.Polling;
 import java.time.Duration;
+import java.util.List;
 
 /** The faults that the failover benchmark times. */
 enum TrialFault {
@@ -12,6 +13,8 @@ enum TrialFault {
   KILL(5),
   PAUSE(6),
   PARTITION(6),
+  /** The nodes are in three zones, and all in the victim's zone pause. */
+  ZONE_PAUSE(8),
   /** No client connects to the victim, so the other owners' boards lose only a follower. */
   DEAD_FOLLOWER(5),
   SLOW_FOLLOWER(6),
@@ -40,6 +43,18 @@ enum TrialFault {
     return defaultDuration;
   }
 
+  int getZoneCount() {
+    return this == ZONE_PAUSE ? 3 : 1;
+  }
+
+  List<LocalNode> listVictims(Target target) {
+    return this == ZONE_PAUSE
+        ? target.cluster().getNodes().stream()
+            .filter(node -> node.getZoneIndex() == target.victim().getZoneIndex())
+            .toList()
+        : List.of(target.victim());
+  }
+
   boolean excludesVictimAsGateway() {
     return this == DEAD_FOLLOWER || this == SLOW_FOLLOWER;
   }
@@ -51,7 +66,7 @@ enum TrialFault {
     switch (this) {
       case NONE -> {}
       case KILL, DEAD_FOLLOWER -> target.victim().kill();
-      case PAUSE -> target.victim().pause();
+      case PAUSE, ZONE_PAUSE -> listVictims(target).parallelStream().forEach(LocalNode::pause);
       case PARTITION -> target.firewall().isolate(target.victim(), target.cluster().getNodes());
       case SLOW_FOLLOWER -> stallRepeatedly(target.victim(), endNanos);
       case OUTAGE, LONG_OUTAGE -> target.setBucketFaults(BucketFaults.Outage.ERROR.toRule());
