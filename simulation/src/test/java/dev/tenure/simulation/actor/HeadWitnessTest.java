@@ -10,6 +10,7 @@ import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryCollector;
 import dev.tenure.core.storage.history.HistoryConfig;
+import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.core.storage.history.Manifest;
 import dev.tenure.core.storage.history.ObjectRepair;
@@ -418,23 +419,60 @@ class HeadWitnessTest extends DamageFixture {
   @Test
   void collectorKeepsTheBlobsOfARolledBackHeadThatASuccessorHasClaimed() {
     checkpointUntilSnapshotIsDue();
-    Map<String, byte[]> earlierHead = bucket.copyKeys(HEAD_KEY);
     List<String> supersededKeys = listSnapshotKeys();
+    Head collectedHead = claimRolledBackRelease();
+
+    assertThat(collectGarbage(collectedHead)).isInstanceOf(HistoryResult.Success.class);
+
+    assertThat(listBlobKeys()).containsAll(supersededKeys);
+    checkRepairedState("a=1 p=0");
+  }
+
+  @Test
+  void collectorKeepsTheBlobsOfAClaimThatIsRolledBackToo() {
+    checkpointUntilSnapshotIsDue();
+    Map<String, byte[]> earlierHead = bucket.copyKeys(HEAD_KEY);
+    Head collectedHead = claimRolledBackRelease();
+    objects.findOwner(FIRST).suspend(true);
+    List<String> blobKeys = listBlobKeys();
+    bucket.replaceKeys(HEAD_KEY, earlierHead);
+
+    HistoryResult<HistoryCollector.Collected> result = collectGarbage(collectedHead);
+
+    assertThat(listBlobKeys()).isEqualTo(blobKeys);
+    assertThat(result).isInstanceOf(HistoryResult.Failure.class);
+  }
+
+  @Test
+  void collectorKeepsTheBlobsOfAnObjectWhoseTombstoneWasRolledBackBeforeItsWitness() {
+    writeChunk("put a 1");
+    Head tombstone = objects.readHead(FIRST).createTombstone();
+    writeInNewEpoch("put b 2");
+    List<String> blobKeys = listBlobKeys();
+
+    collectGarbage(tombstone);
+
+    assertThat(listBlobKeys()).containsAll(blobKeys);
+    checkRepairedState("a=1 b=2 p=0");
+  }
+
+  /** Returns the release, which the bucket rolls back before its witness is stored. */
+  private Head claimRolledBackRelease() {
+    Map<String, byte[]> earlierHead = bucket.copyKeys(HEAD_KEY);
     SimulatedNode owner = objects.findOwner(FIRST);
     owner.getBucketFaults().conflictingPrefix = HeadWitness.PREFIX;
     waitForRelease();
     owner.kill();
-    Head collectedHead = objects.readHead(FIRST);
+    Head release = objects.readHead(FIRST);
     bucket.replaceKeys(HEAD_KEY, earlierHead);
     assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1 p=0");
+    return release;
+  }
 
+  private HistoryResult<HistoryCollector.Collected> collectGarbage(Head head) {
     var access = new BucketAccess(bucket);
-    access.<HistoryCollector.Collected>read(
-        callback ->
-            new HistoryCollector(access.store).collectGarbage(KEY, collectedHead, callback));
-
-    assertThat(listBlobKeys()).containsAll(supersededKeys);
-    checkRepairedState("a=1 p=0");
+    return access.await(
+        callback -> new HistoryCollector(access.store).collectGarbage(KEY, head, callback));
   }
 
   /** Writes until the next head will replace a temporary snapshot, and add no write. */

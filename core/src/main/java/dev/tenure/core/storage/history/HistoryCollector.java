@@ -38,7 +38,8 @@ public final class HistoryCollector {
   /**
    * Lists the object's blobs, and deletes those that {@code head} does not reach and that were
    * uploaded for an earlier revision. {@code head} is any head that the bucket has held. The blobs
-   * of {@link HeldHeads} are left to the {@link HoldSweeper}.
+   * of {@link HeldHeads} are left to the {@link HoldSweeper}. If the witness is ahead of {@code
+   * head}, it collects for the current head instead, and fails if that is damaged.
    */
   public void collectGarbage(
       ObjectKey objectKey, Head head, Consumer<HistoryResult<Collected>> callback) {
@@ -164,43 +165,25 @@ public final class HistoryCollector {
                                     ReachableBlobs.findBlobs(
                                         store, objectKey, held.manifest(), next),
                                 chain(callback, deleteOthers))));
-    if (head.isLive()) {
-      HeadWitness.excludeEarlierHeads(
-          store.getBucket(),
-          objectKey,
-          head,
-          isLatest -> {
-            if (isLatest) {
-              readHeldHeads.run();
-            } else {
-              restartIfClaimed(objectKey, head, readHeldHeads, callback);
-            }
-          });
-    } else {
-      readHeldHeads.run();
-    }
+    HeadWitness.excludeEarlierHeads(
+        store.getBucket(),
+        objectKey,
+        head,
+        isLatest -> {
+          if (isLatest) {
+            readHeldHeads.run();
+          } else {
+            collectForCurrentHead(objectKey, callback);
+          }
+        });
   }
 
-  /**
-   * Collects for the current head if that has a later epoch than {@code head}, because its claim
-   * may have followed a rollback (R18).
-   */
-  private void restartIfClaimed(
-      ObjectKey objectKey,
-      Head head,
-      Runnable onUnclaimed,
-      Consumer<HistoryResult<Collected>> callback) {
-    store.readHead(
-        objectKey,
-        chain(
-            callback,
-            current -> {
-              if (current.head().epoch() > head.epoch()) {
-                collectGarbage(objectKey, current.head(), callback);
-              } else {
-                onUnclaimed.run();
-              }
-            }));
+  /** A later head may continue one that the bucket has put back, and reach its blobs (R18). */
+  private void collectForCurrentHead(
+      ObjectKey objectKey, Consumer<HistoryResult<Collected>> callback) {
+    new HeadCheck(store, objectKey)
+        .readIntactHead(
+            chain(callback, current -> collectGarbage(objectKey, current.head(), callback)));
   }
 
   private void deleteBlobs(
