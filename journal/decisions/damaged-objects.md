@@ -51,3 +51,21 @@ The reads of head and witness run together, and so do the listing and the questi
 
 A name without head, witness, chunk, image and log record equals a new one. Only the first witness is awaited, so a head that is lost
 before the witness has a later claim hides that owner from the commands. Awaiting each would add a PUT to every failover.
+
+## `repair` and the log's evidence
+
+With deferred witnesses, only the owner's log shows a rollback until the drain has raised the witness. A takeover refused such a head, and `repair` called it "not damaged".
+
+| Option | Result |
+|---|---|
+| The takeover raises the witness before it refuses | Not built. `repair` stays wrong until a request arrives, and a head that is put back before the drain would then need a repair. |
+| `repair` replays the object like `export` | Not built. It reads every log a second time, and holds them all. |
+| `OwnerResolver` also keeps each log's first record of an object | Chosen. A gap before it counts as a log that is ahead of the head, for `repair`, `repair --all`, `verify` and the refusal's message. |
+
+`repair` of an intact object now waits for the logs too, which takes two lease renewals.
+
+## A collection behind its witness
+
+The collector went on if the witness was ahead of its head, unless the current head had a later epoch. A second rollback hid that epoch, and a scripted test lost
+a snapshot. A tombstone skipped the witness altogether, so one rollback before its witness, and a claim, lost the whole history. Both exceptions are gone: a collector that is
+behind the witness starts again from an intact head, or refuses. `TRUSTS_EARLIER_EPOCH` in `collection.pml` is the old rule. An erasure pays one more GET.

@@ -23,7 +23,6 @@ import dev.tenure.core.storage.history.BucketHistories.StoredObject;
 import dev.tenure.core.storage.history.CutHold;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadCheck;
-import dev.tenure.core.storage.history.HeadStatus;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryCollector;
@@ -328,10 +327,6 @@ public final class BucketSession implements AutoCloseable {
 
   public HeadWitness readWitness(ObjectKey objectKey) {
     return await(callback -> HeadWitness.read(store, objectKey, callback));
-  }
-
-  public HeadStatus classifyHead(ObjectKey objectKey) {
-    return read(new HeadCheck(store, objectKey)::classifyHead);
   }
 
   /** Like {@link #readHead}, and throws if the bucket has lost the head or rolled it back. */

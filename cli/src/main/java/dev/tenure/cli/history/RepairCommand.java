@@ -98,7 +98,9 @@ public final class RepairCommand implements Callable<Integer> {
             listObjectKeys(session),
             "repair",
             key -> {
-              if (session.classifyHead(key) instanceof HeadStatus.Damaged damaged) {
+              HeadStatus status =
+                  session.read(callback -> installer.owners().classifyHead(key, callback));
+              if (status instanceof HeadStatus.Damaged damaged) {
                 damagedHeads.put(key, damaged);
                 session.runOperation(
                     onDone -> installer.owners().requestSearch(key, damaged, onDone));

@@ -2,6 +2,7 @@ package dev.tenure.simulation.actor;
 
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.api.Position;
 import dev.tenure.core.object.model.ActorConfig;
@@ -9,6 +10,7 @@ import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.object.ownership.ActivationConfig;
 import dev.tenure.core.storage.history.HeadStatus;
 import dev.tenure.core.storage.history.HeadWitness;
+import dev.tenure.core.storage.history.ObjectRepair.Outcome;
 import dev.tenure.simulation.fleet.SimulationConfigs;
 import java.time.Duration;
 import java.util.Map;
@@ -74,6 +76,33 @@ class DeferredWitnessTest extends DamageFixture {
     waitForDrain();
     checkRefusal();
     assertThat(objects.readLossReports()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairFindsARollbackThatOnlyTheLogShows(boolean isOwnerKilled) {
+    checkpointWithoutWitness();
+    getBucket().replaceKeys(HEAD_KEY, claimHead);
+    if (isOwnerKilled) {
+      objects
+          .fleet
+          .getNodes()
+          .forEach(node -> node.getBucketFaults().conflictingPrefix = HeadWitness.PREFIX);
+      objects.findOwner(FIRST).kill();
+      checkRefusal();
+    }
+    assertThat(classifyHead()).isInstanceOf(HeadStatus.Intact.class);
+
+    assertThatThrownBy(() -> repairObject(false))
+        .hasMessageContainingAll("has confirmed writes in log", "out of date");
+  }
+
+  @Test
+  void repairAcceptsAHeadThatTheLogContinues() {
+    checkpointWithoutWitness();
+    objects.post(FIRST, "put c 3");
+
+    assertThat(repairObject(false).outcome()).isEqualTo(Outcome.INTACT);
   }
 
   @Test

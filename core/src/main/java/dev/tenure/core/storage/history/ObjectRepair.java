@@ -74,8 +74,10 @@ public final class ObjectRepair {
     // The first check spares an intact object the refusal because of its owner.
     Runnable prepareTarget =
         () -> installer.prepareTarget(objectKey, chain(callback, repairIfDamaged));
-    new HeadCheck(store, objectKey)
-        .classifyHead(chain(callback, status -> runIfDamaged(status, callback, prepareTarget)));
+    installer
+        .owners()
+        .classifyHead(
+            objectKey, chain(callback, status -> runIfDamaged(status, callback, prepareTarget)));
   }
 
   private void runIfDamaged(

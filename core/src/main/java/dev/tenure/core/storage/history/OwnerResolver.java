@@ -49,13 +49,17 @@ public final class OwnerResolver {
   /** {@code reason} continues a sentence about the object, and names the operator's next step. */
   public record Owned(HeadStatus status, String reason) implements Resolution {}
 
+  /** The first and the last record that a log has in the latest epoch of an object. */
+  private record LoggedRange(Position first, Position last) {}
+
   private static final long SEARCH_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final HistoryStore store;
   private final long searchTimeoutNanos;
   private final Map<ObjectKey, Long> searchDeadlinesNanos = new HashMap<>();
   private final SegmentReader segments;
-  private final Map<ObjectKey, Map<IncarnationId, Position>> lastPositions = new LinkedHashMap<>();
+  private final Map<ObjectKey, Map<IncarnationId, LoggedRange>> loggedRanges =
+      new LinkedHashMap<>();
 
   /** The logs that were not drained at the first call, with the names of their nodes. */
   private final Map<IncarnationId, String> nodeNames = new LinkedHashMap<>();
@@ -71,6 +75,36 @@ public final class OwnerResolver {
     this.store = store;
     this.searchTimeoutNanos = 3 * TimeUnit.MILLISECONDS.toNanos(logTimeoutMillis);
     this.segments = new SegmentReader(store.getBucket(), store.getScheduler(), logTimeoutMillis);
+  }
+
+  /**
+   * Like {@link HeadCheck#classifyHead}, with the evidence that a log holds until its drain has
+   * raised the witness: a takeover refuses a head that its tail does not continue (R18).
+   */
+  public void classifyHead(ObjectKey key, Consumer<HistoryResult<HeadStatus>> callback) {
+    awaitLogs(
+        () ->
+            new HeadCheck(store, key)
+                .classifyHead(chain(callback, status -> addLogEvidence(key, status, callback))));
+  }
+
+  private void addLogEvidence(
+      ObjectKey key, HeadStatus status, Consumer<HistoryResult<HeadStatus>> callback) {
+    Head head = status.stored().head();
+    findLogAheadOf(
+        key,
+        head,
+        found ->
+            callback.accept(
+                new Success<>(
+                    status instanceof HeadStatus.Intact
+                            && found.isPresent()
+                            && getLoggedEpoch(key, found.get()) >= head.epoch()
+                        ? new HeadStatus.Damaged(
+                            status.stored(),
+                            status.witness(),
+                            HistoryKeys.getHeadKey(key) + " is older than log " + found.get())
+                        : status)));
   }
 
   public void resolveOwner(ObjectKey key, Consumer<HistoryResult<Resolution>> callback) {
@@ -102,7 +136,7 @@ public final class OwnerResolver {
 
   /** Reports the objects that have a record in a log which is not drained. */
   public void listLoggedObjects(Consumer<List<ObjectKey>> callback) {
-    awaitLogs(() -> callback.accept(List.copyOf(lastPositions.keySet())));
+    awaitLogs(() -> callback.accept(List.copyOf(loggedRanges.keySet())));
   }
 
   /**
@@ -198,7 +232,7 @@ public final class OwnerResolver {
 
   /** Returns the epoch of the last record of an object that {@code log} has. */
   private long getLoggedEpoch(ObjectKey key, IncarnationId log) {
-    return Objects.requireNonNull(lastPositions.getOrDefault(key, Map.of()).get(log)).epoch();
+    return Objects.requireNonNull(loggedRanges.getOrDefault(key, Map.of()).get(log)).last().epoch();
   }
 
   /** An idle owner's log has no record, so only the nodes can tell whether one runs the object. */
@@ -238,12 +272,17 @@ public final class OwnerResolver {
   }
 
   private Stream<IncarnationId> streamLogsAheadOf(ObjectKey key, Head head) {
-    return lastPositions.getOrDefault(key, Map.of()).entrySet().stream()
-        .filter(
-            last ->
-                !(last.getKey().equals(head.owner()) && head.epoch() == last.getValue().epoch()))
-        .filter(last -> head.findUnexplainedLoss(last.getValue()) != null)
+    return loggedRanges.getOrDefault(key, Map.of()).entrySet().stream()
+        .filter(logged -> !isTailOf(head, logged.getKey(), logged.getValue().first()))
+        .filter(logged -> head.findUnexplainedLoss(logged.getValue().last()) != null)
         .map(Map.Entry::getKey);
+  }
+
+  /** A floor passes only records that a head has, so a gap before {@code first} is a rollback. */
+  private static boolean isTailOf(Head head, IncarnationId log, Position first) {
+    return log.equals(head.owner())
+        && first.epoch() == head.epoch()
+        && first.sequence() <= head.getLastPosition().sequence() + 1;
   }
 
   private String describeOwner(ObjectKey key, HeadStatus status, IncarnationId log) {
@@ -291,9 +330,12 @@ public final class OwnerResolver {
         result -> {
           if (result instanceof SegmentReader.Records records) {
             for (ObjectKey key : records.index().getWrittenKeys()) {
-              lastPositions
+              Position last = records.index().getLastPosition(key);
+              byte[] first =
+                  records.index().getTail(key, new Position(last.epoch(), 0), 1).getFirst();
+              loggedRanges
                   .computeIfAbsent(key, _ -> new LinkedHashMap<>(2))
-                  .put(log, records.index().getLastPosition(key));
+                  .put(log, new LoggedRange(WriteRecord.peekPosition(first), last));
             }
           }
           onRead.run();
