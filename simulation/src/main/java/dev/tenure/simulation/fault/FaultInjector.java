@@ -85,6 +85,7 @@ public final class FaultInjector {
     timer.cancel();
     hasEnded = true;
     processes.end();
+    lateClaims.end();
     schedule.runAllPending();
   }
 

@@ -22,6 +22,7 @@ final class LateClaims {
 
   private final Fleet fleet;
   private final Checker checker;
+  private boolean hasEnded;
 
   LateClaims(Fleet fleet, Checker checker) {
     this.fleet = fleet;
@@ -39,7 +40,15 @@ final class LateClaims {
     }
   }
 
+  /** Cancels the remaining attempts. Claims that have landed stay. */
+  void end() {
+    hasEnded = true;
+  }
+
   private void claimReleasedObjects(SimulatedNode node) {
+    if (hasEnded) {
+      return;
+    }
     for (ObjectId objectId : checker.getObjectIds()) {
       Head head = checker.readHead(objectId);
       if (node.isReady() && head.id() != null && head.owner() == null) {
