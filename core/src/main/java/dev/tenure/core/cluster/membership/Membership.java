@@ -52,6 +52,7 @@ public final class Membership {
   private volatile List<Member> activeMembers = List.of();
   private Set<Peer> listedPeers = Set.of();
   private @Nullable Member localMember;
+  private @Nullable Member joiningMember;
   private List<Runnable> nextListingCallbacks = new ArrayList<>();
   private Cancellable timer = Cancellable.NONE;
   private boolean listing;
@@ -69,14 +70,21 @@ public final class Membership {
     leases.addStateListener(_ -> updateActiveMembers());
   }
 
-  /** Creates the key of this node's new incarnation, and runs {@code onJoined} after a listing. */
+  /**
+   * Creates the key of this node's new incarnation, and runs {@code onJoined} after a listing. The
+   * result of a write that completes after a later call is ignored.
+   */
   public void join(Member member, Runnable onJoined) {
+    joiningMember = member;
     new ConditionalWriter(context.leaseBucket())
         .write(
             MemberKeys.getKey(member),
             null,
             Json.encode(context.config().getSupportedVersions()),
             _ -> {
+              if (!member.equals(joiningMember)) {
+                return;
+              }
               localMember = member;
               String leaseKey = Lease.getKey(member.incarnation());
               context
