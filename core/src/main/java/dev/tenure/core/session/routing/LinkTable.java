@@ -63,7 +63,7 @@ final class LinkTable {
     link.submit(work);
   }
 
-  /** Returns the members that have not answered on any path for a while. */
+  /** Returns the members that have been silent on all paths, or paused, for a while. */
   List<IncarnationId> getUnreachable() {
     return unreachable;
   }

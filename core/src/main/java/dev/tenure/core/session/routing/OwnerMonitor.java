@@ -31,6 +31,10 @@ final class OwnerMonitor {
   private final Runnable onRevoked;
   private long tickCount;
   private int silentTicks;
+
+  /** For how long the owner has been paused while this node's bucket requests succeed. */
+  private int pausedTicks;
+
   private long lastHeardNanos;
   private long lastAcknowledged;
   private boolean isConnected;
@@ -56,14 +60,19 @@ final class OwnerMonitor {
         && silenceNanos < SUSPICION_TICKS * context.config.tickInterval().toNanos();
   }
 
+  /** A member that never starts to serve keeps its lease, and answers only that it is paused. */
   boolean isUnreachable() {
-    return silentTicks >= UNREACHABLE_TICKS;
+    return getUnavailableTicks() >= UNREACHABLE_TICKS;
   }
 
-  /** Whether the silence has just reached 1, 2, 4 ... times the length that means unreachable. */
+  /** Whether the owner has just been unavailable for 1, 2, 4 ... times the unreachable timeout. */
   boolean isAtUnreachableStep() {
-    return silentTicks % UNREACHABLE_TICKS == 0
-        && Integer.bitCount(silentTicks / UNREACHABLE_TICKS) == 1;
+    return getUnavailableTicks() % UNREACHABLE_TICKS == 0
+        && Integer.bitCount(getUnavailableTicks() / UNREACHABLE_TICKS) == 1;
+  }
+
+  private int getUnavailableTicks() {
+    return Math.max(silentTicks, pausedTicks);
   }
 
   /** Whether the owner is silent and this node has withdrawn, so that waiting is pointless. */
@@ -110,6 +119,7 @@ final class OwnerMonitor {
   void handleTick() {
     tickCount++;
     silentTicks++;
+    pausedTicks = isOwnerPaused && context.isBucketWorking() ? pausedTicks + 1 : 0;
     stream.handleTick(!isConnected || silentTicks >= KEEPALIVE_TICKS);
     if (tickCount % CHECK_INTERVAL_TICKS != 0) {
       return;

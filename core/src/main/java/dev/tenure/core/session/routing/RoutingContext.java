@@ -92,6 +92,10 @@ final class RoutingContext {
     return log == null || log.isPaused();
   }
 
+  boolean isBucketWorking() {
+    return log != null && !log.isPaused() && !log.isBucketFailing();
+  }
+
   FeedTable createFeedTable() {
     return new FeedTable(output, cluster.getLocalPeer().processId());
   }
