@@ -3,13 +3,21 @@ package dev.tenure.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.api.Principal;
+import dev.tenure.core.session.endpoint.Invocation;
+import dev.tenure.core.session.endpoint.InvocationResult;
+import dev.tenure.simulation.check.Command;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketFaults;
 import dev.tenure.simulation.workload.Ledger;
 import dev.tenure.simulation.workload.SocketClient;
+import dev.tenure.wire.Outcome;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a node without the bucket sends its clients to other nodes, and when it does not. */
@@ -32,6 +40,36 @@ class CutOffScenarioTest {
     assertThat(cluster.measureDuration(() -> cluster.writeAndWaitForAck(socket)))
         .isLessThan(Duration.ofSeconds(2));
     assertThat(cluster.getEventCount("gateway_withdrawn")).isPositive();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"GET,REFUSED", "POST,UNKNOWN"})
+  void nodeWithoutPeersAndBucketFailsItsPendingRequests(String method, Outcome expected) {
+    var cluster = SimulatedCluster.startNodes(3, 1);
+    SimulatedNode owner = cluster.activateObject(OBJECT_ID);
+    owner.getBucketFaults().outage = BucketFaults.Outage.HANG;
+    cluster.isolateNodes(owner);
+    var results = new ArrayList<InvocationResult.Final>();
+
+    // The write waits for its commit, and the read for its result.
+    owner.submitRequest(OBJECT_ID, createRequest("POST", "first"), _ -> {});
+    cluster.runFor(Duration.ofMillis(10));
+    owner.submitRequest(OBJECT_ID, createRequest(method, "second"), results::add);
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(results)
+        .singleElement()
+        .isInstanceOfSatisfying(
+            InvocationResult.Failed.class,
+            failed -> assertThat(failed.error().outcome()).isEqualTo(expected));
+  }
+
+  private static Invocation.Http createRequest(String method, String origin) {
+    byte[] body =
+        method.equals("GET")
+            ? new byte[0]
+            : new Command(origin, 1, Command.Kind.WRITE, 0, 0).encode();
+    return new Invocation.Http(Principal.ANONYMOUS, method, "", "", List.of(), body, null, null);
   }
 
   @ParameterizedTest

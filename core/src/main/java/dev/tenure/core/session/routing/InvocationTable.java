@@ -2,11 +2,13 @@ package dev.tenure.core.session.routing;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.port.SlicedVisit;
 import dev.tenure.core.session.admission.InputBudget;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +81,17 @@ final class InvocationTable {
       }
       context.inputBudget.add(-InputBudget.getCost(routed.invocation.body()));
     }
+  }
+
+  void handleWithdrawal() {
+    SlicedVisit.forEach(
+        context.scheduler,
+        List.copyOf(pending),
+        routed -> {
+          if (context.cluster.isWithdrawn()) {
+            routed.handleWithdrawal();
+          }
+        });
   }
 
   int size() {

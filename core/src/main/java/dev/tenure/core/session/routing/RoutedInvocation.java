@@ -37,6 +37,7 @@ final class RoutedInvocation extends RoutedWork {
   private String ownerName = "";
   private String lookupFailure = "";
   private boolean isAttemptOutstanding;
+  private boolean isAttemptForwarded;
   private boolean wasInterrupted;
   private boolean isFinished;
 
@@ -67,7 +68,7 @@ final class RoutedInvocation extends RoutedWork {
       retry();
       return;
     }
-    beginAttempt(context.cluster.getLocalPeer());
+    beginAttempt(context.cluster.getLocalPeer(), false);
     endpoint.invoke(invocation, this::handleLocalOutcome);
   }
 
@@ -166,7 +167,7 @@ final class RoutedInvocation extends RoutedWork {
       retry();
       return;
     }
-    beginAttempt(link.getOwner().peer());
+    beginAttempt(link.getOwner().peer(), true);
     link.sendInvocation(this);
   }
 
@@ -176,8 +177,9 @@ final class RoutedInvocation extends RoutedWork {
     return elapsedNanos >= context.config.requestTimeout().toNanos() / 10 * 9;
   }
 
-  private void beginAttempt(Peer owner) {
+  private void beginAttempt(Peer owner, boolean isForwarded) {
     ownerName = owner.name();
+    isAttemptForwarded = isForwarded;
     isAttemptOutstanding = true;
   }
 
@@ -218,6 +220,14 @@ final class RoutedInvocation extends RoutedWork {
     fail(
         HostError.of(
             isAttemptOutstanding ? ErrorCode.DEADLINE_EXCEEDED : ErrorCode.UNAVAILABLE, message));
+  }
+
+  /** A forwarded attempt may still be answered, and its link ends it if the owner is silent. */
+  void handleWithdrawal() {
+    if (!isFinished && !(isAttemptOutstanding && isAttemptForwarded)) {
+      wasInterrupted |= isAttemptOutstanding;
+      fail(context.reportWithdrawal());
+    }
   }
 
   @Override

@@ -80,6 +80,7 @@ public final class Router {
 
               @Override
               public void handleWithdrawal() {
+                invocations.handleWithdrawal();
                 SlicedVisit.forEach(
                     context.scheduler,
                     List.copyOf(context.sessions),
