@@ -163,6 +163,20 @@ class LongLogScenarioTest {
   }
 
   @Test
+  void onlyNodeRebuildsItsIndexIfTheFilesBecomeUnreadable() {
+    NoteFleet notes = writeLongLogs(1);
+    SimulatedNode node = notes.fleet.getNodes().getFirst();
+    node.kill();
+    damageFiles(node.getDirectory().getImages(), "index-");
+
+    restartNodes(notes);
+
+    checkObjects(notes);
+    assertThat(notes.getEventCount("index_file_unreadable")).isPositive();
+    assertThat(notes.getEventCount("log_scanned")).isZero();
+  }
+
+  @Test
   void spreadsEachRoundOfCheckpointsOverTheWholeTarget() {
     int targetBytes = 4 << 20;
     NoteFleet notes = createFleet(1, targetBytes, 4L * targetBytes);

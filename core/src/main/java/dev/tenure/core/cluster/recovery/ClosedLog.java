@@ -13,14 +13,16 @@ import dev.tenure.core.memory.Reservation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The records of a closed log, indexed by object. It starts from the index of this disk's copies,
- * and reads what that lacks in one pass. The blocks that exceed the memory go to files. If those
- * cannot be written or read, a {@link ScannedLog} takes over.
+ * and reads what that lacks in one pass, and again if a file of the copies is unreadable. The
+ * blocks that exceed the memory go to files. If those cannot be written or read, a {@link
+ * ScannedLog} takes over.
  *
  * <p>Invariant: a published index covers the floor through the closed end, or is empty because the
  * log is drained. Thread: the log's loop.
@@ -33,6 +35,9 @@ final class ClosedLog implements TailSource {
   private record Loading(List<Waiter> waiters) implements State {}
 
   private record Published(Loaded loaded) implements State {}
+
+  /** The index has lost the files of the copies, and the next request fills their gaps. */
+  private record Incomplete() implements State {}
 
   private record Scanning(ScannedLog log) implements State {}
 
@@ -75,6 +80,10 @@ final class ClosedLog implements TailSource {
     switch (state) {
       case Loading(List<Waiter> waiters) -> waiters.add(new Waiter(hash, callback));
       case Published(Loaded loaded) -> callback.accept(loaded);
+      case Incomplete _ -> {
+        state = new Loading(new ArrayList<>(List.of(new Waiter(hash, callback))));
+        load();
+      }
       case Scanning(ScannedLog log) -> log.loadIndex(hash, callback);
     }
   }
@@ -94,8 +103,22 @@ final class ClosedLog implements TailSource {
     }
   }
 
+  /** Replaces {@code unreadable}, unless an earlier report has done so. */
+  void handleUnreadableFile(Loaded unreadable) {
+    if (!(state instanceof Published(Loaded loaded) && loaded.index().equals(unreadable.index()))) {
+      return;
+    }
+    Set<SortedBlock> ownBlocks = Set.copyOf(writtenBlocks);
+    if (ownBlocks.containsAll(index.listBlocks(SortedBlock.class))) {
+      abandonFiles();
+    } else {
+      index = index.selectBlocks(block -> block instanceof HeapBlock || ownBlocks.contains(block));
+      transitionTo(new Incomplete());
+    }
+  }
+
   /** Continues without the disk. */
-  void abandonFiles() {
+  private void abandonFiles() {
     if (!(state instanceof Scanning)) {
       discardIndex();
       transitionTo(new Scanning(new ScannedLog(context, cache, lease, localEntries)));

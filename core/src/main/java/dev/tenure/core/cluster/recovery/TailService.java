@@ -117,7 +117,7 @@ final class TailService {
     }
     Runnable onUnreadable =
         () -> {
-          abandonFiles(request.incarnation());
+          handleUnreadableFile(request.incarnation(), loaded);
           retry.run();
         };
     files.readSlices(
@@ -142,13 +142,13 @@ final class TailService {
     return TailPage.select(records, request.maxBytes(), TailPage.sumLengths(records) < stopBytes);
   }
 
-  /** Another follower's files are quicker than a scan, so this copy counts as incomplete. */
-  private void abandonFiles(IncarnationId incarnation) {
+  /** Another follower's files are quicker than segments, so this copy counts as incomplete. */
+  private void handleUnreadableFile(IncarnationId incarnation, TailSource.Loaded loaded) {
     ClosedLog log = closedLogs.get(incarnation);
     if (log != null) {
       cluster.events().recordEvent("index_file_unreadable");
       isCopyCompleteByLog.put(incarnation, false);
-      log.abandonFiles();
+      log.handleUnreadableFile(loaded);
     }
   }
 
