@@ -4,8 +4,12 @@ import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Alarm;
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
+import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -55,6 +59,21 @@ class DeletionTest {
     fleet.runFor(Duration.ofSeconds(95));
     assertThat(fleet.findResidentOwner(FIRST)).isEmpty();
 
+    checkErased(fleet);
+  }
+
+  /** A retry of the alarm would be a record for which the owner omits the wake-up entry. */
+  @Test
+  void deletedObjectThatWaitsForItsOutboxDoesNotRetryItsAlarm() {
+    ObjectFleet fleet = ObjectFleet.start(ScriptedObject::new);
+    fleet.post(FIRST, "put a 1");
+    fleet.setUnavailablePrefix(HistoryKeys.getHeadKey(ObjectKey.of(new ObjectId("test", "other"))));
+    Position deletion = fleet.post(FIRST, "alarm due 1;send other get;delete-object").position();
+
+    fleet.runFor(Duration.ofSeconds(20));
+
+    assertThat(fleet.get(FIRST, "get").position()).isEqualTo(deletion);
+    fleet.setUnavailablePrefix(null);
     checkErased(fleet);
   }
 

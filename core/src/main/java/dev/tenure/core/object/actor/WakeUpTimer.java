@@ -54,8 +54,10 @@ final class WakeUpTimer {
 
   /** Reads {@code state}, between turns. */
   void refresh(StateView state) {
+    isDeleted = state.getSystemValue(LifecycleMarks.DELETED) != null;
     var alarms = state.scanAlarms();
-    long nextMillis = alarms.hasNext() ? alarms.next().timeMillis() : ResidentObject.NO_WAKE_UP;
+    long nextMillis =
+        alarms.hasNext() && !isDeleted ? alarms.next().timeMillis() : ResidentObject.NO_WAKE_UP;
     if (nextMillis != alarmMillis || !isArmed) {
       alarmMillis = nextMillis;
       arm();
@@ -69,7 +71,6 @@ final class WakeUpTimer {
     hasRestoreNotice = hasRestoreNotice && RestoreNotices.findOldest(state) != null;
     hasConnectionMarks = ConnectionMarks.hasMarks(state);
     hasOutboxEntries = state.scanOutbox(0).hasNext();
-    isDeleted = state.getSystemValue(LifecycleMarks.DELETED) != null;
     if (!isErasureDue && !hasOutboxEntries && isDeleted) {
       isErasureDue = true;
       actor.getOwned().requireLatestFormat(this::startErasure);

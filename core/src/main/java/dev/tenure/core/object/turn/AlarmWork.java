@@ -3,6 +3,7 @@ package dev.tenure.core.object.turn;
 import dev.tenure.api.Alarm;
 import dev.tenure.api.Principal;
 import dev.tenure.core.object.model.AlarmRetry;
+import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.state.Operation;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -74,9 +75,10 @@ public record AlarmWork(int remainingCount, long startMillis, boolean isDeferrab
     postponeDueAlarm(runtime);
   }
 
+  /** The alarms of a deleted object never fire, so they need no retry. */
   static void postponeDueAlarm(ObjectRuntime runtime) {
     Alarm alarm = findDueAlarm(runtime);
-    if (alarm != null) {
+    if (alarm != null && runtime.getState().getSystemValue(LifecycleMarks.DELETED) == null) {
       runtime.commitOperations(createRetry(runtime, alarm));
     }
   }
