@@ -59,6 +59,18 @@ class ObjectCommandScenarioTest {
   }
 
   @Test
+  void routesACommandAgainIfItsOwnerIsRevokedBeforeItIsSent() {
+    Position good = notes.put(ID, "a", "good");
+    notes.put(ID, "a", "bad");
+    notes.findOwner(ID).losePower();
+
+    ObjectCommand.Result result = notes.execute(ID, new Restore(new HistoryPoint.AtPosition(good)));
+
+    assertThat(result).isInstanceOf(Done.class);
+    assertThat(notes.get(ID, "a")).isEqualTo("good");
+  }
+
+  @Test
   void restoresMoreThanOneTransactionHoldsInOneHeadWrite() {
     String value = "x".repeat(2 << 20);
     IntStream.range(0, 10).forEach(index -> notes.put(ID, "k" + index, value));
