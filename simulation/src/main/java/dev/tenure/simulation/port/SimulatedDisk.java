@@ -12,6 +12,8 @@ public final class SimulatedDisk implements Disk {
   private static final Success<Done> DONE = new Success<>(new Done());
 
   /** {@code interrupt} leaves what the operation had done when its process ended. */
+  private static final long FAULT_POLL_NANOS = 5_000_000_000L;
+
   private record PendingOperation(Runnable complete, Runnable interrupt) {}
 
   private final World world;
@@ -96,12 +98,13 @@ public final class SimulatedDisk implements Disk {
   }
 
   private <T> void submitUnordered(Supplier<Result<T>> operation, Consumer<Result<T>> callback) {
-    world.schedule(
+    scheduleCompletion(
         4 * drawLatencyNanos(),
         () -> {
           if (process.isAlive()) {
             Result<T> result = operation.get();
-            process.post(drawLatencyNanos(), () -> callback.accept(result));
+            scheduleCompletion(
+                drawLatencyNanos(), () -> process.runTask(() -> callback.accept(result)));
           }
         });
   }
@@ -190,7 +193,7 @@ public final class SimulatedDisk implements Disk {
         };
     operations.add(new PendingOperation(complete, interrupt));
     if (operations.size() == 1) {
-      world.schedule(drawLatencyNanos(), this::completeOperation);
+      scheduleCompletion(drawLatencyNanos(), this::completeOperation);
     }
   }
 
@@ -198,10 +201,24 @@ public final class SimulatedDisk implements Disk {
     PendingOperation operation = operations.poll();
     if (operation != null) {
       if (!operations.isEmpty()) {
-        world.schedule(drawLatencyNanos(), this::completeOperation);
+        scheduleCompletion(drawLatencyNanos(), this::completeOperation);
       }
       operation.complete().run();
     }
+  }
+
+  /** A delay of many seconds ends with the fault that has caused it. */
+  private void scheduleCompletion(long delayNanos, Runnable complete) {
+    double maxLatencyMillis = volume.maxLatencyMillis;
+    world.schedule(
+        Math.min(delayNanos, FAULT_POLL_NANOS),
+        () -> {
+          if (delayNanos <= FAULT_POLL_NANOS || volume.maxLatencyMillis < maxLatencyMillis) {
+            complete.run();
+          } else {
+            scheduleCompletion(delayNanos - FAULT_POLL_NANOS, complete);
+          }
+        });
   }
 
   private long drawLatencyNanos() {
