@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -46,7 +45,7 @@ public final class DeployCommand implements Callable<Integer> {
         results,
         results.stream()
             .map(result -> result.name() + " runs version " + result.applicationVersion())
-            .collect(Collectors.joining("\n")));
+            .toArray(String[]::new));
     return ExitCode.OK;
   }
 }

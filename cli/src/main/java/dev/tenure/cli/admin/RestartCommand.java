@@ -16,7 +16,6 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -101,7 +100,7 @@ public final class RestartCommand implements Callable<Integer> {
         plan,
         plan.batches().stream()
             .map(batch -> (isDryRun ? "Would restart " : "Restarted ") + String.join(", ", batch))
-            .collect(Collectors.joining("\n")));
+            .toArray(String[]::new));
     return ExitCode.OK;
   }
 

@@ -81,6 +81,15 @@ class RestartCommandTest {
   }
 
   @Test
+  void dryRunPrintsOneLineForEachBatch() {
+    CommandResult result = runRestart("--dry-run", "--", "false", "{name}").requireSuccess();
+
+    assertThat(result.output().lines())
+        .hasSize(2)
+        .allMatch(line -> line.startsWith("Would restart"));
+  }
+
+  @Test
   void failsIfTheCommandRestartsNothing() {
     cluster
         .runCommand("wait", "--admin-url", cluster.getNodes().getFirst().getAdminUrl().toString())

@@ -341,7 +341,7 @@ class ScriptObjectTest {
       var writeCount = CompletableFuture.supplyAsync(() -> incrementUntil(writer, isDone::get));
 
       buildVersion("'version 2'", "--base=" + first, "--percent=50");
-      deploy().requireSuccess();
+      assertThat(deploy().requireSuccess().output().lines()).hasSameSizeAs(cluster.getNodes());
       assertThat(listVersions()).containsOnly("version 1", "version 2");
       assertThat(post(url, "/", "").body()).isEqualTo("version 1");
 
