@@ -1,11 +1,14 @@
 package dev.tenure.core.cluster.membership;
 
+import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.model.Member;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.MalformedDataException;
 import java.util.Base64;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** The keys under {@code members/}. A key holds the whole descriptor, so one LIST is enough. */
 public final class MemberKeys {
@@ -28,6 +31,15 @@ public final class MemberKeys {
       descriptor.insert(index, '/');
     }
     return VERSION_PREFIX + descriptor;
+  }
+
+  /** Lists the incarnations that are not yet drained. */
+  public static void listMembers(BucketClient bucket, Consumer<List<Member>> callback) {
+    bucket.listAll(
+        PREFIX,
+        entries ->
+            callback.accept(
+                entries.stream().flatMap(entry -> parseKey(entry.key()).stream()).toList()));
   }
 
   /** Returns the member, or nothing for a key that is not a descriptor of this version. */

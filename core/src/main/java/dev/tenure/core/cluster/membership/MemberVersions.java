@@ -22,13 +22,11 @@ public record MemberVersions(Member member, Optional<SupportedVersions> versions
   /** Reads the versions of every incarnation that is not yet drained. */
   public static void readAll(BucketClient bucket, Consumer<List<MemberVersions>> callback) {
     var results = new ArrayList<MemberVersions>();
-    bucket.listAll(
-        MemberKeys.PREFIX,
-        entries ->
+    MemberKeys.listMembers(
+        bucket,
+        members ->
             Countdown.runAll(
-                entries.stream()
-                    .flatMap(entry -> MemberKeys.parseKey(entry.key()).stream())
-                    .toList(),
+                members,
                 (member, onRead) ->
                     bucket.get(
                         MemberKeys.getKey(member),

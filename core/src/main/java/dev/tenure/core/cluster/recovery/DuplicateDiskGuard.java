@@ -70,16 +70,11 @@ public final class DuplicateDiskGuard {
   /** Finds the other processes with this disk id. */
   public void listPredecessors() {
     context.leaseBucket().get(claimKey, previousClaim::complete);
-    context
-        .leaseBucket()
-        .listAll(
-            MemberKeys.PREFIX,
-            entries ->
-                predecessors.complete(
-                    entries.stream()
-                        .flatMap(entry -> MemberKeys.parseKey(entry.key()).stream())
-                        .filter(member -> mayBeDuplicate(member.peer()))
-                        .toList()));
+    MemberKeys.listMembers(
+        context.leaseBucket(),
+        members ->
+            predecessors.complete(
+                members.stream().filter(member -> mayBeDuplicate(member.peer())).toList()));
   }
 
   /**

@@ -205,33 +205,19 @@ public record HeadWitness(
 
   /** Returns the witness of an object that no node runs. It is never {@link #isUnknown}. */
   public HeadWitness markOwnerless(ObjectId objectId) {
-    return isUnknown()
-        ? new HeadWitness(
-            DAMAGED.epoch,
-            lastPosition,
-            null,
-            0,
-            erasureLimit,
-            objectId,
-            epochs,
-            losses,
-            minRevision,
-            appliedWorkDigest,
-            true,
-            firstRevision)
-        : new HeadWitness(
-            epoch,
-            lastPosition,
-            null,
-            baseEpoch,
-            erasureLimit,
-            objectId,
-            epochs,
-            losses,
-            minRevision,
-            appliedWorkDigest,
-            true,
-            firstRevision);
+    return new HeadWitness(
+        isUnknown() ? DAMAGED.epoch : epoch,
+        lastPosition,
+        null,
+        isUnknown() ? 0 : baseEpoch,
+        erasureLimit,
+        objectId,
+        epochs,
+        losses,
+        minRevision,
+        appliedWorkDigest,
+        true,
+        firstRevision);
   }
 
   /**

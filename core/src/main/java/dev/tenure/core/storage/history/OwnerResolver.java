@@ -306,17 +306,9 @@ public final class OwnerResolver {
     if (logsRead == null) {
       var isRead = new Pending<Boolean>();
       logsRead = isRead;
-      store
-          .getBucket()
-          .listAll(
-              MemberKeys.PREFIX,
-              entries ->
-                  Countdown.runAll(
-                      entries.stream()
-                          .flatMap(entry -> MemberKeys.parseKey(entry.key()).stream())
-                          .toList(),
-                      this::readLog,
-                      () -> isRead.complete(true)));
+      MemberKeys.listMembers(
+          store.getBucket(),
+          members -> Countdown.runAll(members, this::readLog, () -> isRead.complete(true)));
     }
     logsRead.await(_ -> onRead.run());
   }
