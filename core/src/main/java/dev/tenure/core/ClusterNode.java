@@ -231,6 +231,15 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
     return getMembers().stream().filter(member -> !detector.isLost(member.peer())).toList();
   }
 
+  FleetSize getFleetSize() {
+    return new FleetSize(
+        membership.getListedMembers().stream()
+            .map(member -> member.peer().diskId())
+            .distinct()
+            .count(),
+        balancer.countAcceptingPeers() + 1);
+  }
+
   private @Nullable Impairment getImpairment() {
     return roles == null ? null : roles.health().getImpairment();
   }

@@ -195,6 +195,10 @@ public final class CoreNode {
     return cluster.getLiveMembers();
   }
 
+  public FleetSize getFleetSize() {
+    return cluster.getFleetSize();
+  }
+
   public ClusterStatus getClusterStatus() {
     return cluster.getStatus();
   }

@@ -225,7 +225,8 @@ public final class Node implements AdminBackend {
     core.start(this::stopAsRefused);
     registry.registerLocalNode();
     new ClockSurvey(core.getContext(), core::getMembers, adapters.clock()).start();
-    gateway.beginSlowStart(() -> core.isReady() ? core.getClusterStatus().memberCount() : 0);
+    gateway.beginSlowStart(
+        () -> core.isReady() ? Optional.of(core.getFleetSize()) : Optional.empty());
     return started;
   }
 

@@ -1,5 +1,6 @@
 package dev.tenure.node.gateway;
 
+import dev.tenure.core.FleetSize;
 import dev.tenure.core.Readiness;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.session.routing.Router;
@@ -24,9 +25,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -166,8 +167,8 @@ public final class Gateway implements AutoCloseable {
   }
 
   /** Begins the {@link SlowStart}. It is called on the log's loop, before {@link #start}. */
-  public void beginSlowStart(IntSupplier memberCount) {
-    context.slowStart.start(context.loop, memberCount);
+  public void beginSlowStart(Supplier<Optional<FleetSize>> fleetSize) {
+    context.slowStart.start(context.loop, fleetSize);
   }
 
   /**

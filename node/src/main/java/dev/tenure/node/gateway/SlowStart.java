@@ -1,15 +1,18 @@
 package dev.tenure.node.gateway;
 
+import dev.tenure.core.FleetSize;
 import dev.tenure.core.port.Scheduler;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 
 /**
  * Limits the WebSockets that a node admits just after its start. When a whole fleet restarts, every
  * client would otherwise connect to the first few nodes, overload them, and stay there.
  *
- * <p>Invariant: the limit only rises, and ends for good after {@link #DURATION}.
+ * <p>Invariant: the limit only rises, and ends for good once two thirds of the fleet serve, or
+ * after {@link #DURATION}.
  *
  * <p>Thread: {@link #tryAdmitSocket} on any; the rest on the log's loop.
  */
@@ -25,22 +28,24 @@ final class SlowStart {
   private final AtomicLong admittedCount = new AtomicLong();
   private volatile long socketLimit = SOCKETS_PER_SECOND;
 
-  /** {@code memberCount} returns 0 until the members are known. */
-  void start(Scheduler scheduler, IntSupplier memberCount) {
-    scheduleUpdate(scheduler, memberCount, scheduler.getMonotonicNanos());
+  /** {@code fleetSize} is empty until the node is ready. */
+  void start(Scheduler scheduler, Supplier<Optional<FleetSize>> fleetSize) {
+    scheduleUpdate(scheduler, fleetSize, scheduler.getMonotonicNanos());
   }
 
-  private void scheduleUpdate(Scheduler scheduler, IntSupplier memberCount, long startNanos) {
+  private void scheduleUpdate(
+      Scheduler scheduler, Supplier<Optional<FleetSize>> fleetSize, long startNanos) {
     Duration elapsed = Duration.ofNanos(scheduler.getMonotonicNanos() - startNanos);
-    if (updateLimit(elapsed, memberCount.getAsInt())) {
+    if (updateLimit(elapsed, fleetSize.get())) {
       scheduler.schedule(
-          UPDATE_INTERVAL_NANOS, () -> scheduleUpdate(scheduler, memberCount, startNanos));
+          UPDATE_INTERVAL_NANOS, () -> scheduleUpdate(scheduler, fleetSize, startNanos));
     }
   }
 
   /** Returns whether a limit still applies. */
-  boolean updateLimit(Duration elapsed, int memberCount) {
-    if (elapsed.compareTo(DURATION) >= 0 || (memberCount > 0 && memberCount < MIN_MEMBER_COUNT)) {
+  boolean updateLimit(Duration elapsed, Optional<FleetSize> fleetSize) {
+    if (elapsed.compareTo(DURATION) >= 0
+        || fleetSize.filter(SlowStart::spreadsSockets).isPresent()) {
       socketLimit = Long.MAX_VALUE;
       return false;
     }
@@ -48,6 +53,12 @@ final class SlowStart {
     double seconds = (double) elapsed.toMillis() / 1000;
     socketLimit = (long) (SOCKETS_PER_SECOND * (1 + seconds) + Math.pow(seconds, 3) / 10);
     return true;
+  }
+
+  /** Two thirds of a fleet must carry its load anyway, when a zone is lost. */
+  private static boolean spreadsSockets(FleetSize fleet) {
+    return fleet.listedCount() < MIN_MEMBER_COUNT
+        || 3 * fleet.servingCount() >= 2 * fleet.listedCount();
   }
 
   boolean tryAdmitSocket() {

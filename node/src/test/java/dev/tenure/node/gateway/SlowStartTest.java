@@ -2,7 +2,9 @@ package dev.tenure.node.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.core.FleetSize;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -17,19 +19,30 @@ final class SlowStartTest {
 
   @Test
   void raisesTheLimitOfALargeFleetUntilTheSlowStartEnds() {
-    assertThat(slowStart.updateLimit(Duration.ZERO, 0)).isTrue();
+    assertThat(slowStart.updateLimit(Duration.ZERO, Optional.empty())).isTrue();
     assertThat(countAdmittedSockets()).isEqualTo(100);
 
-    assertThat(slowStart.updateLimit(Duration.ofSeconds(10), 60)).isTrue();
+    assertThat(slowStart.updateLimit(Duration.ofSeconds(10), Optional.of(new FleetSize(60, 39))))
+        .isTrue();
     assertThat(countAdmittedSockets()).isEqualTo(1100);
 
-    assertThat(slowStart.updateLimit(SlowStart.DURATION, 60)).isFalse();
+    assertThat(slowStart.updateLimit(SlowStart.DURATION, Optional.of(new FleetSize(60, 39))))
+        .isFalse();
+    assertThat(countAdmittedSockets()).isEqualTo(ATTEMPT_COUNT);
+  }
+
+  @Test
+  void endsOnceTwoThirdsOfTheFleetServe() {
+    assertThat(slowStart.updateLimit(Duration.ZERO, Optional.of(new FleetSize(60, 40)))).isFalse();
     assertThat(countAdmittedSockets()).isEqualTo(ATTEMPT_COUNT);
   }
 
   @Test
   void doesNotLimitASmallCluster() {
-    assertThat(slowStart.updateLimit(Duration.ZERO, SlowStart.MIN_MEMBER_COUNT - 1)).isFalse();
+    assertThat(
+            slowStart.updateLimit(
+                Duration.ZERO, Optional.of(new FleetSize(SlowStart.MIN_MEMBER_COUNT - 1, 1))))
+        .isFalse();
     assertThat(countAdmittedSockets()).isEqualTo(ATTEMPT_COUNT);
   }
 }

@@ -119,6 +119,10 @@ public final class LoadBalancer {
     return status;
   }
 
+  public int countAcceptingPeers() {
+    return exchange.listCandidates().size();
+  }
+
   /**
    * Whether another member's application has {@code type}, or is not known yet. Any thread may call
    * it.
