@@ -101,6 +101,31 @@ class PartialFailureScenarioTest {
             .map(fault -> Arguments.of(fault, 12)));
   }
 
+  @Test
+  void stopsProbingADistantBucketAfterAnOutage() {
+    var cluster = SimulatedCluster.startNodes(6, SEED);
+    cluster
+        .getNodes()
+        .forEach(node -> node.getBucketFaults().addedOneWayNanos = Duration.ofMillis(50).toNanos());
+    cluster.startBucketOutage();
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.endBucketOutage();
+    cluster.runFor(Duration.ofSeconds(15));
+    assertThat(cluster.getNodes())
+        .allSatisfy(
+            node ->
+                assertThat(node.getTraffic().getBucketRequestCounts()).containsKey("DELETE probe"));
+
+    cluster.getNodes().forEach(node -> node.getTraffic().resetCounts());
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.getNodes())
+        .allSatisfy(
+            node ->
+                assertThat(node.getTraffic().getBucketRequestCounts())
+                    .doesNotContainKey("DELETE probe"));
+  }
+
   @ParameterizedTest
   @MethodSource("listFaultsAndNodeCounts")
   void servesEveryClientDuringAPartialFault(LastingFault fault, int nodeCount) {

@@ -6,6 +6,7 @@ import dev.tenure.core.port.Scheduler;
 import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -18,6 +19,7 @@ public final class FailedRequests {
   private static final int NONE = -1;
 
   private final AtomicInteger maxBodyBytes = new AtomicInteger(NONE);
+  private final AtomicLong failureCount = new AtomicLong();
 
   /** Wraps the callback of a request that {@code loop} starts now. */
   public <T> Consumer<T> observeRequest(Scheduler loop, int bodyBytes, Consumer<T> callback) {
@@ -38,7 +40,12 @@ public final class FailedRequests {
     return byteCount == NONE ? OptionalInt.empty() : OptionalInt.of(byteCount);
   }
 
+  public long getFailureCount() {
+    return failureCount.get();
+  }
+
   private void recordFailure(int bodyBytes) {
+    failureCount.incrementAndGet();
     maxBodyBytes.accumulateAndGet(bodyBytes, Math::max);
   }
 }

@@ -21,6 +21,9 @@ public final class BucketFaults {
   /** Whether latencies are those of S3, instead of about a millisecond. */
   public boolean hasS3Latency;
 
+  /** The time that a distant store adds to each request, and to each response. */
+  public long addedOneWayNanos;
+
   public double spurious409Rate;
   public double spurious412Rate;
   public double appliedThenFailedRate;

@@ -181,6 +181,10 @@ public final class SimulatedBucket implements Bucket {
     }
 
     private long drawOneWayNanos() {
+      return faults.addedOneWayNanos + drawServiceNanos();
+    }
+
+    private long drawServiceNanos() {
       if (!faults.hasS3Latency) {
         return world.drawNanos(0.2, 2);
       }

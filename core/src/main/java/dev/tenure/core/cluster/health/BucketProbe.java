@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  * failed, it writes, reads, lists and deletes a key of that size. If that stalls, it asks its peers
  * to do the same. An idle peer would otherwise prove nothing, and an idle node not its own repair.
  *
- * <p>Invariant: at most one probe runs, until it passes. Thread: the log's loop.
+ * <p>Invariants: at most one probe runs, until it passes. A probe that a peer has asked for is
+ * passed on only after a request of this node has failed too, so probes end with the failures.
+ * Thread: the log's loop.
  */
 final class BucketProbe {
   private static final int MIN_BODY_BYTES = 16 << 10;
@@ -52,9 +54,16 @@ final class BucketProbe {
   private static final class Run {
     final int bodyBytes;
     final Map<Peer, PeerProgress> peers = new HashMap<>();
+    final long initialFailureCount;
+    final boolean isRequested;
     long tickCount;
 
-    Run(int bodyBytes) {
+    /** The value of {@link #tickCount} from which the peers are asked to probe, or 0. */
+    long askingTick;
+
+    Run(int bodyBytes, boolean isRequested, long initialFailureCount) {
+      this.isRequested = isRequested;
+      this.initialFailureCount = initialFailureCount;
       this.bodyBytes = bodyBytes;
     }
   }
@@ -82,12 +91,17 @@ final class BucketProbe {
   void tick(long requestedBytes, boolean isRepeating) {
     if (run != null) {
       run.tickCount++;
+      if (run.askingTick == 0
+          && run.tickCount >= STALL_TICKS
+          && (!run.isRequested || getFailureCount() > run.initialFailureCount)) {
+        run.askingTick = run.tickCount;
+      }
     } else if (requestedBytes > 0) {
-      startRun(requestedBytes);
+      startRun(requestedBytes, true);
     } else if (++idleTickCount >= INTERVAL_TICKS) {
       OptionalInt failedBytes = context.bucketGuard().getFailedRequests().takeMaxBodyBytes();
       if (isRepeating || failedBytes.isPresent()) {
-        startRun(Math.max(failedBytes.orElse(0), isRepeating ? passedBytes : 0));
+        startRun(Math.max(failedBytes.orElse(0), isRepeating ? passedBytes : 0), false);
       }
     }
   }
@@ -120,14 +134,14 @@ final class BucketProbe {
                 + run.bodyBytes / BODY_BYTES_PER_LEAD_TICK;
   }
 
-  /** Returns the body size of the running probe if it is stalled, and otherwise 0. */
+  /** Returns the body size of the running probe if the peers should run it too, and otherwise 0. */
   int getStalledBytes() {
-    return run != null && run.tickCount >= STALL_TICKS ? run.bodyBytes : 0;
+    return run != null && run.askingTick > 0 ? run.bodyBytes : 0;
   }
 
   /** Whether the probe has stalled in this tick, so that the peers do not know it yet. */
   boolean hasJustStalled() {
-    return getRunningTicks() == STALL_TICKS;
+    return run != null && run.askingTick > 0 && run.askingTick == run.tickCount;
   }
 
   long getRunningTicks() {
@@ -148,12 +162,20 @@ final class BucketProbe {
     return passedBytes;
   }
 
-  private void startRun(long requiredBytes) {
+  private long getFailureCount() {
+    return context.bucketGuard().getFailedRequests().getFailureCount();
+  }
+
+  private void startRun(long requiredBytes, boolean isRequested) {
     long maxBytes =
         Math.min(
             context.config().maxSegmentBytes(),
             context.memory().getBudget().getLimitBytes() / BODY_BUDGET_DIVISOR);
-    var started = new Run((int) Math.max(MIN_BODY_BYTES, Math.min(requiredBytes, maxBytes)));
+    var started =
+        new Run(
+            (int) Math.max(MIN_BODY_BYTES, Math.min(requiredBytes, maxBytes)),
+            isRequested,
+            getFailureCount());
     run = started;
     memory.resizeTo(started.bodyBytes - MIN_BODY_BYTES);
     String key = "probe/" + context.localPeer().diskId() + "/" + completedCount % KEY_COUNT;
