@@ -4,11 +4,15 @@ import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.Member;
+import dev.tenure.core.port.Bucket;
 import dev.tenure.wire.MalformedDataException;
 import dev.tenure.wire.SupportedVersions;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -21,20 +25,67 @@ public record MemberVersions(Member member, Optional<SupportedVersions> versions
 
   /** Reads the versions of every incarnation that is not yet drained. */
   public static void readAll(BucketClient bucket, Consumer<List<MemberVersions>> callback) {
+    bucket.listAll(MemberKeys.PREFIX, entries -> readBodies(bucket, entries, callback));
+  }
+
+  /**
+   * Reports the members that share no peer protocol with this release. Keys with one ETag have one
+   * body, so a fleet of one release takes one read.
+   */
+  public static void findIncompatible(BucketClient bucket, Consumer<List<Member>> callback) {
+    bucket.listAll(
+        MemberKeys.PREFIX,
+        entries ->
+            findCompatibleEtags(
+                bucket,
+                entries,
+                etags ->
+                    readBodies(
+                        bucket,
+                        entries.stream().filter(entry -> !etags.contains(entry.etag())).toList(),
+                        read ->
+                            callback.accept(
+                                read.stream()
+                                    .filter(each -> !each.isCompatible())
+                                    .map(MemberVersions::member)
+                                    .toList()))));
+  }
+
+  private static void findCompatibleEtags(
+      BucketClient bucket, List<Bucket.Entry> entries, Consumer<Set<String>> callback) {
+    var samples = new TreeMap<String, Bucket.Entry>();
+    entries.stream()
+        .filter(entry -> !entry.etag().isEmpty())
+        .forEach(entry -> samples.putIfAbsent(entry.etag(), entry));
+    var etags = new HashSet<String>();
+    Countdown.runAll(
+        List.copyOf(samples.values()),
+        (sample, onRead) ->
+            readBodies(
+                bucket,
+                List.of(sample),
+                read -> {
+                  if (read.stream().anyMatch(MemberVersions::isCompatible)) {
+                    etags.add(sample.etag());
+                  }
+                  onRead.run();
+                }),
+        () -> callback.accept(etags));
+  }
+
+  private static void readBodies(
+      BucketClient bucket, List<Bucket.Entry> entries, Consumer<List<MemberVersions>> callback) {
     var results = new ArrayList<MemberVersions>();
-    MemberKeys.listMembers(
-        bucket,
-        members ->
-            Countdown.runAll(
-                members,
-                (member, onRead) ->
-                    bucket.get(
-                        MemberKeys.getKey(member),
-                        found -> {
-                          found.ifPresent(stored -> results.add(decode(member, stored.body())));
-                          onRead.run();
-                        }),
-                () -> callback.accept(results)));
+    Countdown.runAll(
+        entries.stream().flatMap(entry -> MemberKeys.parseKey(entry.key()).stream()).toList(),
+        (member, onRead) ->
+            bucket.get(
+                MemberKeys.getKey(member),
+                found -> {
+                  found.ifPresent(stored -> results.add(decode(member, stored.body())));
+                  onRead.run();
+                }),
+        () -> callback.accept(results));
   }
 
   private static MemberVersions decode(Member member, byte[] body) {

@@ -50,12 +50,10 @@ final class UpgradeGate {
   }
 
   private void pollMembers(Set<Lease> expiredLeases) {
-    MemberVersions.readAll(bucket, listed -> readLeases(listed, expiredLeases));
+    MemberVersions.findIncompatible(bucket, members -> readLeases(members, expiredLeases));
   }
 
-  private void readLeases(List<MemberVersions> listed, Set<Lease> expiredLeases) {
-    List<Member> members =
-        listed.stream().filter(entry -> !entry.isCompatible()).map(MemberVersions::member).toList();
+  private void readLeases(List<Member> members, Set<Lease> expiredLeases) {
     var activeLeases = new ArrayList<Lease>();
     Countdown.runAll(
         members,

@@ -27,16 +27,23 @@ final class ActivationQueue {
     final Set<Ticket> running = new HashSet<>();
     final LinkedHashMap<Ticket, Runnable> waiting = new LinkedHashMap<>();
 
+    /** When the first of {@link #waiting} became the first. */
+    long advanceNanos;
+
     void start(Ticket ticket) {
       Runnable action = waiting.remove(ticket);
       if (action != null) {
         running.add(ticket);
+        if (equals(headReads)) {
+          ticket.readStartNanos = scheduler.getMonotonicNanos();
+        }
         action.run();
       }
     }
 
     void startWaiting() {
       while (running.size() < maxRunningCount && !waiting.isEmpty()) {
+        advanceNanos = scheduler.getMonotonicNanos();
         start(waiting.firstEntry().getKey());
       }
     }
@@ -50,6 +57,7 @@ final class ActivationQueue {
   final class Ticket {
     private @Nullable Step step;
     private boolean isUrgent;
+    private long readStartNanos = scheduler.getMonotonicNanos();
 
     void queueHeadRead(Runnable action) {
       leaveStep();
@@ -65,6 +73,14 @@ final class ActivationQueue {
     /** Returns for how long this ticket's step has not been empty, or 0 outside a step. */
     long getStepAgeNanos() {
       return step == null ? 0 : scheduler.getMonotonicNanos() - step.startNanos;
+    }
+
+    /**
+     * Returns the time since the head's read started, or, before that, since its queue advanced.
+     */
+    long getReadDelayNanos() {
+      return scheduler.getMonotonicNanos()
+          - (headReads.waiting.containsKey(this) ? headReads.advanceNanos : readStartNanos);
     }
 
     void markUrgent() {
@@ -91,6 +107,9 @@ final class ActivationQueue {
 
     private void enterStep(Step next, Runnable action) {
       step = next;
+      if (next.waiting.isEmpty()) {
+        next.advanceNanos = scheduler.getMonotonicNanos();
+      }
       next.waiting.put(this, action);
       if (isUrgent || next.running.size() + next.waiting.size() <= maxRunningCount) {
         next.start(this);

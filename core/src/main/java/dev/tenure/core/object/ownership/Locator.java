@@ -257,7 +257,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
       activation = null;
       ClaimedObject<R> stopping = ownership.findObject(id);
       if (stopping != null) {
-        scheduleSearch();
+        scheduleSearch(SEARCH_DELAY_NANOS);
         stopping.awaitEnding(_ -> start(null));
         return;
       }
@@ -276,7 +276,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
 
       activation =
           new Activation<>(ownership, id, key, this, memory, ticket, this::handleActivation);
-      scheduleSearch();
+      scheduleSearch(SEARCH_DELAY_NANOS);
       activation.start(knownHead);
       if (ownership.getLog().isBucketFailing()) {
         answerWithoutBucket();
@@ -309,15 +309,19 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
       return host.scheduler().getMonotonicNanos() - startNanos >= OUTAGE_DELAY_NANOS;
     }
 
-    private void scheduleSearch() {
-      searchTimer =
-          host.scheduler()
-              .schedule(
-                  SEARCH_DELAY_NANOS,
-                  () -> {
-                    scheduleSearch();
-                    answerWithoutBucket();
-                  });
+    private void scheduleSearch(long delayNanos) {
+      searchTimer = host.scheduler().schedule(delayNanos, this::searchIfReadIsLate);
+    }
+
+    /** A queue that advances is no failure, and each lookup in it would call every peer. */
+    private void searchIfReadIsLate() {
+      long remainingNanos = SEARCH_DELAY_NANOS - ticket.getReadDelayNanos();
+      if (remainingNanos > 0 && !ownership.getLog().isBucketFailing()) {
+        scheduleSearch(remainingNanos);
+      } else {
+        scheduleSearch(SEARCH_DELAY_NANOS);
+        answerWithoutBucket();
+      }
     }
 
     /** The activation or the release continues after its waiters have an answer. */

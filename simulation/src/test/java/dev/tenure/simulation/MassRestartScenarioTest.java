@@ -1,0 +1,58 @@
+package dev.tenure.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.workload.Ledger;
+import dev.tenure.simulation.workload.SocketClient;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The work that a restart of all nodes causes for each object and each member. */
+class MassRestartScenarioTest {
+  private static final int OBJECT_COUNT = 1500;
+
+  @Test
+  void asksNoPeerForAnObjectThatOnlyWaitsInTheActivationQueue() {
+    var cluster = SimulatedCluster.startNodes(3, 1);
+    List<SocketClient> sockets =
+        IntStream.range(0, OBJECT_COUNT)
+            .mapToObj(Ledger::getObjectId)
+            .map(cluster::connectSocket)
+            .toList();
+    waitUntilAttached(cluster, sockets);
+
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.getBucketFaults().hasS3Latency = true;
+      node.getTraffic().resetCounts();
+      node.start();
+    }
+    cluster.waitUntilSettled();
+    waitUntilAttached(cluster, sockets);
+
+    assertThat(
+            cluster.getNodes().stream()
+                .mapToLong(
+                    node -> node.getTraffic().getCounts().getOrDefault("frames OWNER_SEARCH", 0L))
+                .sum())
+        .isLessThan(OBJECT_COUNT / 10);
+  }
+
+  @Test
+  void readsNoKeyForEachMemberAtTheStart() {
+    var cluster = SimulatedCluster.startNodes(12, 1);
+    SimulatedNode added = cluster.getFleet().addNode("zone-0");
+
+    cluster.waitUntil("the node is ready", added::isReady);
+
+    assertThat(added.getTraffic().getBucketRequestCounts().get("GET members")).isLessThan(4);
+  }
+
+  private static void waitUntilAttached(SimulatedCluster cluster, List<SocketClient> sockets) {
+    for (SocketClient socket : sockets) {
+      cluster.waitUntil("the socket is attached", socket.getClient().getSession()::isAttached);
+    }
+  }
+}
