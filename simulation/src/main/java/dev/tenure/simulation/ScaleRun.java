@@ -17,10 +17,11 @@ import java.util.TreeMap;
 
 /**
  * Measures the traffic of each node in a fleet with the default configuration and S3's latency: in
- * steady state, after one node has died, and in a restart of all nodes.
+ * steady state, after one node has died, in a restart of all nodes, and in a rolling restart.
  */
 final class ScaleRun {
-  private static final int OBJECTS_PER_NODE = 2;
+  private static final int WRITING_OBJECTS_PER_NODE = 2;
+  private static final int ZONE_COUNT = 3;
   private static final Duration WINDOW = Duration.ofSeconds(60);
   private static final long WRITE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long START_SPREAD_NANOS = Duration.ofSeconds(5).toNanos();
@@ -36,21 +37,27 @@ final class ScaleRun {
     this.output = output;
   }
 
-  void run(int nodeCount) {
+  /** {@code idleObjectCount} objects of each node have a socket that never writes. */
+  void run(int nodeCount, int idleObjectCount) {
     for (int index = 0; index < nodeCount; index++) {
-      fleet.addNode("zone-" + index % 3).getBucketFaults().hasS3Latency = true;
+      fleet.addNode("zone-" + index % ZONE_COUNT).getBucketFaults().hasS3Latency = true;
       fleet.runFor(Duration.ofNanos(START_SPREAD_NANOS / nodeCount));
     }
     cluster.waitUntilSettled();
-    for (int index = 0; index < nodeCount * OBJECTS_PER_NODE; index++) {
+    for (int index = 0; index < nodeCount * (WRITING_OBJECTS_PER_NODE + idleObjectCount); index++) {
       SocketClient socket = cluster.connectSocket(Ledger.getObjectId(index));
-      sockets.add(socket);
-      world.schedule(world.getRandom().nextLong(WRITE_INTERVAL_NANOS), () -> keepWriting(socket));
+      socket.getClient().enableMoves();
+      if (index < nodeCount * WRITING_OBJECTS_PER_NODE) {
+        sockets.add(socket);
+        world.schedule(world.getRandom().nextLong(WRITE_INTERVAL_NANOS), () -> keepWriting(socket));
+      }
     }
     fleet.runFor(WINDOW);
     measurePhase("steady state", () -> fleet.runFor(WINDOW));
     measurePhase("one node killed, until every object has taken a write", this::killOneNode);
     measurePhase("restart of all nodes, until every object has taken a write", this::restartAll);
+    measurePhase("after that, until all logs are drained", cluster::waitUntilSettled);
+    measurePhase("rolling restart, one zone at a time", this::restartZones);
   }
 
   private void keepWriting(SocketClient socket) {
@@ -71,6 +78,21 @@ final class ScaleRun {
       world.schedule(world.getRandom().nextLong(START_SPREAD_NANOS), node::start);
     }
     writeToEveryObject();
+  }
+
+  private void restartZones() {
+    for (int index = 0; index < ZONE_COUNT; index++) {
+      String zone = "zone-" + index;
+      List<SimulatedNode> nodes =
+          fleet.getNodes().stream().filter(node -> node.getZone().equals(zone)).toList();
+      nodes.forEach(node -> node.shutDown(() -> {}));
+      cluster.waitUntil(
+          zone + " has stopped", () -> nodes.stream().noneMatch(SimulatedNode::isRunning));
+      nodes.forEach(
+          node -> world.schedule(world.getRandom().nextLong(START_SPREAD_NANOS), node::start));
+      fleet.runFor(Duration.ofNanos(START_SPREAD_NANOS));
+      cluster.waitUntilSettled();
+    }
   }
 
   private void writeToEveryObject() {

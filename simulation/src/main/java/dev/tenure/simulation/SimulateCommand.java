@@ -52,8 +52,14 @@ public final class SimulateCommand {
   }
 
   @Command(name = "scale", description = "Counts each node's requests, frames and connections.")
-  void measureScale(@Parameters(paramLabel = "NODE_COUNT") int nodeCount) {
-    new ScaleRun(System.out).run(nodeCount);
+  void measureScale(
+      @Parameters(paramLabel = "NODE_COUNT") int nodeCount,
+      @Option(
+              names = "--idle-objects",
+              defaultValue = "0",
+              description = "Further objects for each node, whose socket never writes.")
+          int idleObjectCount) {
+    new ScaleRun(System.out).run(nodeCount, idleObjectCount);
   }
 
   private static void setLogLevel(Level level) {
