@@ -20,15 +20,16 @@ public final class FailedRequests {
 
   private final AtomicInteger maxBodyBytes = new AtomicInteger(NONE);
   private final AtomicLong failureCount = new AtomicLong();
+  private final AtomicLong overdueCount = new AtomicLong();
 
   /** Wraps the callback of a request that {@code loop} starts now. */
   public <T> Consumer<T> observeRequest(Scheduler loop, int bodyBytes, Consumer<T> callback) {
     // A large body may be overdue because of its size, so only a failure records that size.
-    Cancellable timer = loop.schedule(OVERDUE_NANOS, () -> recordFailure(0));
+    Cancellable timer = loop.schedule(OVERDUE_NANOS, () -> recordRequest(overdueCount, 0));
     return result -> {
       timer.cancel();
       if (result instanceof Bucket.Failure) {
-        recordFailure(bodyBytes);
+        recordRequest(failureCount, bodyBytes);
       }
       callback.accept(result);
     };
@@ -44,8 +45,12 @@ public final class FailedRequests {
     return failureCount.get();
   }
 
-  private void recordFailure(int bodyBytes) {
-    failureCount.incrementAndGet();
+  public long getOverdueCount() {
+    return overdueCount.get();
+  }
+
+  private void recordRequest(AtomicLong count, int bodyBytes) {
+    count.incrementAndGet();
     maxBodyBytes.accumulateAndGet(bodyBytes, Math::max);
   }
 }

@@ -2,6 +2,7 @@ package dev.tenure.core.cluster.health;
 
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.ConditionalWriter;
+import dev.tenure.core.bucket.FailedRequests;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.memory.Reservation;
@@ -93,7 +94,7 @@ final class BucketProbe {
       run.tickCount++;
       if (run.askingTick == 0
           && run.tickCount >= STALL_TICKS
-          && (!run.isRequested || getFailureCount() > run.initialFailureCount)) {
+          && (!run.isRequested || countFailures(run.bodyBytes) > run.initialFailureCount)) {
         run.askingTick = run.tickCount;
       }
     } else if (requestedBytes > 0) {
@@ -162,8 +163,11 @@ final class BucketProbe {
     return passedBytes;
   }
 
-  private long getFailureCount() {
-    return context.bucketGuard().getFailedRequests().getFailureCount();
+  /** The requests of a large probe can be overdue because of their size alone. */
+  private long countFailures(int bodyBytes) {
+    FailedRequests requests = context.bucketGuard().getFailedRequests();
+    return requests.getFailureCount()
+        + (bodyBytes > MIN_BODY_BYTES ? 0 : requests.getOverdueCount());
   }
 
   private void startRun(long requiredBytes, boolean isRequested) {
@@ -171,11 +175,8 @@ final class BucketProbe {
         Math.min(
             context.config().maxSegmentBytes(),
             context.memory().getBudget().getLimitBytes() / BODY_BUDGET_DIVISOR);
-    var started =
-        new Run(
-            (int) Math.max(MIN_BODY_BYTES, Math.min(requiredBytes, maxBytes)),
-            isRequested,
-            getFailureCount());
+    int bodyBytes = (int) Math.max(MIN_BODY_BYTES, Math.min(requiredBytes, maxBytes));
+    var started = new Run(bodyBytes, isRequested, countFailures(bodyBytes));
     run = started;
     memory.resizeTo(started.bodyBytes - MIN_BODY_BYTES);
     String key = "probe/" + context.localPeer().diskId() + "/" + completedCount % KEY_COUNT;
