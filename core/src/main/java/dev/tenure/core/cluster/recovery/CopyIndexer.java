@@ -36,6 +36,9 @@ final class CopyIndexer {
     long lastBlockNanos;
     boolean isIndexing;
 
+    /** The end of the last entries that were too few for a block. No tick weighs them again. */
+    long weighedEndOffset;
+
     /** It stays set for a while after a failure. */
     boolean isWriting;
 
@@ -132,15 +135,17 @@ final class CopyIndexer {
     EntryWindow entries = copy.getEntries();
     long startOffset = Math.max(log.index.getEndOffset(), entries.getStartOffset());
     long entryCount = Math.min(BLOCK_ENTRY_COUNT, getUploadedOffset(copy) - startOffset);
-    if (log.isIndexing || entryCount < 1) {
-      return;
-    }
-    List<LogEntry> unindexed = entries.listEntries(startOffset, startOffset + entryCount);
-    List<LogEntry> block = limitBlockWeight(unindexed);
-    boolean isFull = block.size() == BLOCK_ENTRY_COUNT || block.size() < unindexed.size();
+    long endOffset = startOffset + entryCount;
     boolean isDue =
         cluster.getNowNanos() - log.lastBlockNanos >= cluster.config().getRenewalIntervalNanos();
+    if (log.isIndexing || entryCount < 1 || (endOffset == log.weighedEndOffset && !isDue)) {
+      return;
+    }
+    List<LogEntry> unindexed = entries.listEntries(startOffset, endOffset);
+    List<LogEntry> block = limitBlockWeight(unindexed);
+    boolean isFull = block.size() == BLOCK_ENTRY_COUNT || block.size() < unindexed.size();
     if (block.isEmpty() || !(isFull || isDue)) {
+      log.weighedEndOffset = startOffset + block.size();
       return;
     }
     log.isIndexing = true;
