@@ -73,6 +73,7 @@ public final class BucketClient {
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final RequestLimiter limiter;
+  private final HedgeCredit hedgeCredit = new HedgeCredit();
   private final Urgency urgency;
   private final int shareCount;
   private int consecutiveFailureCount;
@@ -304,14 +305,19 @@ public final class BucketClient {
       this.hedgeNanos = urgency == Urgency.HEDGED ? hedgeNanos : NO_HEDGE;
       this.attempt = attempt;
       this.callback = callback;
+      hedgeCredit.recordOperation();
     }
 
     void submitAttempt() {
-      inFlightCount++;
-      limiter.acquire(this::startAttempt);
+      submitAttempt(this);
     }
 
-    private void startAttempt() {
+    private void submitAttempt(AttemptListener<T> listener) {
+      inFlightCount++;
+      limiter.acquire(() -> startAttempt(listener));
+    }
+
+    private void startAttempt(AttemptListener<T> listener) {
       if (done) {
         limiter.release();
         return;
@@ -319,12 +325,32 @@ public final class BucketClient {
       if (hedgeNanos != NO_HEDGE && inFlightCount == 1) {
         timer = scheduler.schedule(hedgeNanos, this::submitHedge);
       }
-      attempt.start(bucket, this);
+      attempt.start(bucket, listener);
     }
 
     private void submitHedge() {
-      if (limiter.hasRoom()) {
-        submitAttempt();
+      if (limiter.hasRoom() && hedgeCredit.tryStartHedge()) {
+        submitAttempt(new HedgeListener());
+      }
+    }
+
+    private final class HedgeListener implements AttemptListener<T> {
+      @Override
+      public void succeed(T result) {
+        if (!done) {
+          hedgeCredit.refundHedge();
+        }
+        Operation.this.succeed(result);
+      }
+
+      @Override
+      public void fail(Failure failure) {
+        Operation.this.fail(failure);
+      }
+
+      @Override
+      public void retry() {
+        Operation.this.retry();
       }
     }
 
