@@ -2,7 +2,7 @@
 import { isDeepStrictEqual } from 'node:util';
 import { computeDigest, EMPTY_DIGEST } from './digest.js';
 import { History } from './history.js';
-import { findMovePeriod, formatPosition, getLastPosition } from './record.js';
+import { containsTime, findMovePeriod, formatPosition, getLastPosition } from './record.js';
 import type { Answer, BoardRecord, Entries, Operation, Position } from './record.js';
 import type { RunRecord, Write } from './record.js';
 import { COUNTER_PREFIX } from './requests.js';
@@ -40,6 +40,7 @@ export const CHECKS = {
   'a Change precedes its Confirm': checkChangeBeforeConfirm,
   'a client has one connection': checkOneConnection,
   'a move closes no socket on a running node': checkMoves,
+  'a bucket outage stops no resident board at once, and closes no socket': checkOutages,
   'Activate keeps the connection, or is declined': checkMovedConnections,
   'a backup has every write that was visible at its start': checkBackups,
   'frames and responses are as documented': checkProtocol,
@@ -311,6 +312,27 @@ function* checkMoves({ run, board }: Subject): Violations {
   }
 }
 
+/** A board that was idle or moving waits for the bucket, so only a majority must be served. */
+function* checkOutages({ run, board }: Subject): Violations {
+  for (const outage of run.outages) {
+    for (const loss of board.socketLosses) {
+      if (containsTime(outage, loss.time) && loss.code !== 'connection_replaced') {
+        yield `socket closed: ${JSON.stringify(loss)}`;
+      }
+    }
+    if (board !== run.boards[0]) continue;
+    const servedBoards = run.boards.filter((candidate) =>
+      listAnswers(candidate).some(
+        ([{ sentAt }, { receivedAt }]) =>
+          containsTime(outage, sentAt) && containsTime(outage, receivedAt),
+      ),
+    );
+    if (2 * servedBoards.length <= run.boards.length) {
+      yield `${servedBoards.length} boards confirmed a write in ${JSON.stringify(outage)}`;
+    }
+  }
+}
+
 function* checkMovedConnections({ board }: Subject): Violations {
   for (const replacement of board.replacements) {
     const { mode, oldConnectionId, newConnectionId = oldConnectionId } = replacement;
@@ -389,7 +411,7 @@ function listObservations(board: BoardRecord): Observation[] {
 }
 
 function isInLossWindow({ lossWindow }: RunRecord, time: number): boolean {
-  return lossWindow !== undefined && time >= lossWindow.start && time <= lossWindow.end;
+  return lossWindow !== undefined && containsTime(lossWindow, time);
 }
 
 function haveSameEntries(first: Entries, second: Entries): boolean {

@@ -15,6 +15,8 @@ export interface ClientOptions {
   random: Random;
   /** After this much silence the client tries another node. */
   timeoutMillis: number;
+  /** An id that no HTTP path can name: a TypeScript object's `URL` removes the segment `..`. */
+  excludedHttpId?: string;
   /** Shared by all clients, and changed by the driver. */
   phase: Phase;
 }

@@ -1,6 +1,6 @@
 import { execFile, spawn, type ChildProcess } from 'node:child_process';
 import { once } from 'node:events';
-import { closeSync, existsSync, openSync, readFileSync, rmSync } from 'node:fs';
+import { closeSync, copyFileSync, existsSync, openSync, readFileSync, rmSync } from 'node:fs';
 import { join } from 'node:path';
 import { hasPrivateNetwork } from './firewall.js';
 import { sendHttpRequest } from './http.js';
@@ -34,7 +34,10 @@ interface NodeStatus {
   core: {
     diskId: string;
     objects: { residentCount: number };
-    cluster: { log?: { ensemble: string[]; uploadedEnd: number; committedEnd: number } };
+    cluster: {
+      impairment?: string;
+      log?: { ensemble: string[]; uploadedEnd: number; committedEnd: number };
+    };
   };
 }
 
@@ -49,21 +52,33 @@ export class Cluster {
   readonly errors: string[] = [];
 
   private constructor(
-    private readonly directory: string,
+    readonly directory: string,
     private readonly dev: ChildProcess,
     private readonly file: ClusterFile,
     private readonly sparePort: number,
+    readonly bundlePath?: string,
   ) {
     this.nodes = file.nodes;
     for (const node of this.nodes) {
       node.peerPort = Number(/--peer-listen[ =]\S*:(\d+)/.exec(node.command.join(' '))?.[1]);
+      if (bundlePath) node.command.push('--app', bundlePath);
     }
   }
 
-  static async startDev(directory: string, nodeCount: number, basePort: number): Promise<Cluster> {
+  /** Runs the TypeScript application at `bundlePath`, or without one the Java whiteboard. */
+  static async startDev(
+    directory: string,
+    nodeCount: number,
+    basePort: number,
+    bundlePath?: string,
+  ): Promise<Cluster> {
+    // `tenure dev` restarts its nodes when their application changes, so it gets a copy.
+    const copyPath = join(directory, 'dev-app.zip');
+    if (bundlePath) copyFileSync(bundlePath, copyPath);
     const dev = spawnLogged(
       [
         ...['bin/tenure', 'dev', '--nodes', String(nodeCount), '--base-port', String(basePort)],
+        ...(bundlePath ? ['--app', copyPath] : []),
         ...['--data-dir', directory, '--', '--lease-duration', `${LEASE_MILLIS}ms`],
         // The low delay target lets a load that one process can record cause throttling.
         ...['--idle-timeout', '2s', '--queue-delay-target', '5ms'],
@@ -78,12 +93,12 @@ export class Cluster {
       return existsSync(path);
     });
     const file = JSON.parse(readFileSync(path, 'utf8')) as ClusterFile;
-    const cluster = new Cluster(directory, dev, file, basePort + 10 * (nodeCount + 1));
+    const cluster = new Cluster(directory, dev, file, basePort + 10 * (nodeCount + 1), bundlePath);
     process.on('exit', () => {
       for (const node of file.nodes) cluster.signalNode(node, 'SIGKILL');
     });
-    if (hasPrivateNetwork()) {
-      // The firewall needs the group ids, which `tenure dev` does not set.
+    if (hasPrivateNetwork() || bundlePath) {
+      // The firewall needs the group ids, which `tenure dev` does not set, and a deploy `bundlePath`.
       await cluster.killNodes(cluster.nodes);
       for (const node of cluster.nodes) cluster.startNode(node);
     }
@@ -134,6 +149,13 @@ export class Cluster {
     const request = { method: 'GET', path, timeoutMillis: 5000 };
     const response = await sendHttpRequest(this.nodes[0]?.url ?? '', request);
     return this.nodes.find(({ name }) => name === response?.headers['tenure-owner']);
+  }
+
+  /** Returns why `node` has withdrawn, if its client port also reports that it is not ready. */
+  async findImpairment({ url, adminUrl }: ClusterNode): Promise<string | undefined> {
+    const request = { method: 'GET', path: '/ready', timeoutMillis: 5000 };
+    if ((await sendHttpRequest(url, request))?.status !== 503) return undefined;
+    return (await getJson<NodeStatus>(adminUrl, '/api/node'))?.core.cluster.impairment;
   }
 
   signalNode(node: ClusterNode, signal: NodeJS.Signals): void {

@@ -6,11 +6,13 @@ import { EPISODES, exceedBudget, UNRELIABLE_BUCKET, type Episode } from './fault
 import { hasPrivateNetwork } from './firewall.js';
 import { Load } from './load.js';
 import { MOVE_EPISODES } from './moves.js';
+import { PARTIAL_FAILURE_EPISODES, PARTIAL_NETWORK_EPISODES } from './partial-failures.js';
 import { PARTITION_EPISODES } from './partitions.js';
 import { Random } from './random.js';
 import { createBoardRecord, type RunRecord } from './record.js';
 import { BOARD_NAMES } from './requests.js';
 import { logStep } from './wait.js';
+import { WORKER_EPISODES } from './workers.js';
 
 export interface Plan {
   seed: number;
@@ -24,13 +26,14 @@ export async function recordRun(cluster: Cluster, plan: Plan): Promise<RunRecord
     boards: BOARD_NAMES.map(createBoardRecord),
     startTimeMillis: Date.now(),
     movePeriods: [],
+    outages: [],
     lossCountWithinBudget: 0,
     finalLossCount: 0,
     verifyErrors: [],
     clusterErrors: cluster.errors,
   };
   const nodeUrls = cluster.nodes.map(({ url }) => url);
-  const load = new Load(run.boards, nodeUrls, plan.seed);
+  const load = new Load(run.boards, nodeUrls, plan.seed, cluster.bundlePath !== undefined);
   const backups = new Backups(cluster);
   try {
     await injectFaults(cluster, load, backups, run, plan);
@@ -85,7 +88,9 @@ async function injectFaults(
   const episodes = Object.entries({
     ...EPISODES,
     ...MOVE_EPISODES,
-    ...(hasPrivateNetwork() && PARTITION_EPISODES),
+    ...PARTIAL_FAILURE_EPISODES,
+    ...(hasPrivateNetwork() && { ...PARTITION_EPISODES, ...PARTIAL_NETWORK_EPISODES }),
+    ...(cluster.bundlePath !== undefined && WORKER_EPISODES),
   }).filter(([name]) => episodePattern.test(name));
   if (episodes.length === 0) throw new Error(`no episode matches ${String(episodePattern)}`);
   const startEpisode = async (name: string): Promise<Episode> => {
@@ -96,7 +101,8 @@ async function injectFaults(
     await cluster.setBucketFaults(bucketFaults);
     await sleep(random.drawInteger(1500));
     const victim = random.drawItem(cluster.nodes);
-    return { cluster, load, random, bucketFaults, victim, movePeriods: run.movePeriods };
+    const { movePeriods, outages } = run;
+    return { cluster, load, random, bucketFaults, victim, movePeriods, outages };
   };
 
   const deadline = performance.now() + durationMillis;

@@ -5,7 +5,7 @@ import { LEASE_MILLIS, type Cluster, type ClusterNode } from './cluster.js';
 import { corruptLastJournalFrame } from './journal.js';
 import type { Load } from './load.js';
 import type { Random } from './random.js';
-import type { MovePeriod } from './record.js';
+import type { MovePeriod, Period } from './record.js';
 import { CROWDED_BOARD_NAME } from './requests.js';
 import { logStep, waitUntil } from './wait.js';
 
@@ -17,9 +17,10 @@ export interface Episode {
   /** The bucket's faults outside an outage. */
   bucketFaults: object;
   movePeriods: MovePeriod[];
+  outages: Period[];
 }
 
-const OUTAGES = ['error', 'hang', 'reset', 'writes'];
+export const OUTAGES = ['error', 'hang', 'reset', 'writes'];
 
 export const UNRELIABLE_BUCKET = {
   spurious409Rate: 0.1,
@@ -37,6 +38,21 @@ export const EPISODES: Record<string, (episode: Episode) => Promise<void>> = {
     await sleep(random.drawInteger(2000));
     if (random.drawBoolean(0.5)) cluster.wipeDisk(victim);
     cluster.startNode(victim);
+  },
+
+  // The survivors inherit the objects, and one of them is killed right afterwards.
+  'kill-heir': async (episode) => {
+    const { cluster, load, random } = episode;
+    const owner = (await cluster.findOwner(load.boards[0]?.name ?? '')) ?? episode.victim;
+    const heir = drawOtherNode({ ...episode, victim: owner });
+    await cluster.killNodes([owner]);
+    cluster.wipeDisk(owner);
+    await load.waitForProgress();
+    await sleep(random.drawInteger(300));
+    await cluster.killNodes([heir]);
+    cluster.startNode(heir);
+    await load.waitForProgress();
+    cluster.startNode(owner);
   },
 
   pause: async ({ cluster, random, victim }) => {
@@ -104,6 +120,15 @@ export const EPISODES: Record<string, (episode: Episode) => Promise<void>> = {
     await startOnSwappedDisks(cluster, random);
   },
 
+  // The leases expire in its second half, so the fleet pauses.
+  'outage-without-failure': async (episode) => {
+    await startOutage(episode);
+    const start = performance.now();
+    await sleep(LEASE_MILLIS * 2);
+    episode.outages.push({ start, end: performance.now() });
+    await episode.cluster.setBucketFaults(episode.bucketFaults);
+  },
+
   'short-outage': (episode) => loseNodeInOutage(episode, LEASE_MILLIS / 2),
 
   'long-outage': (episode) => loseNodeInOutage(episode, LEASE_MILLIS * 1.5),
@@ -145,7 +170,7 @@ export const EPISODES: Record<string, (episode: Episode) => Promise<void>> = {
  * Removes every disk that holds the last confirmed writes, lets the loss be declared, and then
  * returns the disks. Half of the boards get no traffic until then, so that salvage applies to them.
  */
-export async function exceedBudget(episode: Episode): Promise<{ start: number; end: number }> {
+export async function exceedBudget(episode: Episode): Promise<Period> {
   const { cluster, load } = episode;
   // Its own objects lose nothing, because it is the first to stop.
   const survivor = await cluster.findNodeWithFewestObjects();
@@ -250,6 +275,10 @@ async function startOnSwappedDisks(cluster: Cluster, random: Random): Promise<vo
   }
 }
 
-export function drawOtherNode({ cluster, random, victim }: Episode): ClusterNode {
-  return random.drawItem(cluster.nodes.filter((node) => node !== victim));
+export function drawOtherNode(episode: Episode): ClusterNode {
+  return episode.random.drawItem(listOtherNodes(episode));
+}
+
+export function listOtherNodes({ cluster, victim }: Episode): ClusterNode[] {
+  return cluster.nodes.filter((node) => node !== victim);
 }

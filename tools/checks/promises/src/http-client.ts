@@ -12,9 +12,19 @@ const METHODS = { put: 'PUT', increment: 'POST', delete: 'DELETE' };
 /** Has the same `String.hashCode` in Java as the id `Aa`. */
 const REUSED_KEY_ID = 'BB';
 
+/** An hour more than an unknown key's `Idempotency-Time` may differ from the object's time. */
+const UNTIMELY_OFFSET_MILLIS = 13 * 3_600_000;
+
+interface Idempotency {
+  key: string;
+  timeMillis?: number;
+  /** The error code that `timeMillis` must cause. */
+  expectedCode?: string;
+}
+
 interface HttpWrite extends PendingWrite {
   method: string;
-  idempotencyKey?: string;
+  idempotency?: Idempotency;
 }
 
 type Result =
@@ -79,6 +89,7 @@ export class HttpClient implements Client {
   private async sendNextRequest(): Promise<void> {
     const { phase, random } = this.options;
     if (this.unansweredWrite) await this.sendWrite(this.unansweredWrite);
+    else if (random.drawBoolean(0.01)) await this.sendUntimelyPut();
     else if (random.drawBoolean(0.5)) await this.sendWrite(this.createHttpWrite());
     else if (random.drawBoolean(0.2) && this.repeatableWrites.length > 0) {
       const pending = random.drawItem(this.repeatableWrites);
@@ -86,31 +97,32 @@ export class HttpClient implements Client {
       if (isKeyStored && random.drawBoolean(0.2)) await this.reuseKey(pending);
       else await this.sendWrite(pending);
     } else if (random.drawBoolean(0.05)) await this.readShapes();
-    else await this.readKey(drawReadKey(random));
+    else await this.readKey(drawReadKey(random, this.options.excludedHttpId));
   }
 
   private createHttpWrite(): HttpWrite {
     const { board, random } = this.options;
     const kind = random.drawItem(['put', 'put', 'increment', 'increment', 'delete'] as const);
     const pending: HttpWrite = {
-      ...createWrite(board, this.session, kind, random),
+      ...createWrite(board, this.session, kind, random, this.options.excludedHttpId),
       method: METHODS[kind],
     };
     pending.write.isOrdered = false;
     // Without a key, a delete of an absent shape would have no position of its own.
     if (kind === 'delete' || random.drawBoolean(0.75)) {
-      pending.idempotencyKey = pending.write.id;
+      const timeMillis = random.drawBoolean(0.5) ? Date.now() : undefined;
+      pending.idempotency = { key: pending.write.id, timeMillis };
       this.repeatableWrites.push(pending);
     }
     return pending;
   }
 
   private async sendWrite(pending: HttpWrite): Promise<void> {
-    const { write, body, method, idempotencyKey } = pending;
-    const result = await this.sendRequest(method, getPath(write.key), body, idempotencyKey);
+    const { write, body, method, idempotency } = pending;
+    const result = await this.sendRequest(method, getPath(write.key), body, idempotency);
     if (result.kind === 'keyReused') throw new Error(`a repeat of ${write.id} was refused`);
     if (result.kind === 'answered' || result.kind === 'unknown') write.mayBeApplied = true;
-    this.unansweredWrite = result.kind === 'unknown' && idempotencyKey ? pending : undefined;
+    this.unansweredWrite = result.kind === 'unknown' && idempotency ? pending : undefined;
     if (result.kind !== 'answered') return;
     write.answers.push({
       receivedAt: performance.now(),
@@ -121,15 +133,32 @@ export class HttpClient implements Client {
     this.lastAnsweredSendTime = Math.max(this.lastAnsweredSendTime, write.sentAt);
   }
 
+  /** Sends a new key with a time that must be refused. No write explains it, were it applied. */
+  private async sendUntimelyPut(): Promise<void> {
+    const { board, random } = this.options;
+    const { write, body } = createWrite(board, this.session, 'put', random);
+    const idempotency = random.drawItem([
+      { timeMillis: Date.now() - UNTIMELY_OFFSET_MILLIS, expectedCode: 'deduplication_expired' },
+      { timeMillis: Date.now() + UNTIMELY_OFFSET_MILLIS, expectedCode: 'bad_request' },
+    ]);
+    const path = getPath(write.key);
+    const result = await this.sendRequest('PUT', path, body, { key: write.id, ...idempotency });
+    if (result.kind === 'answered') {
+      throw new Error(
+        `${write.id} with Idempotency-Time ${idempotency.timeMillis} was not refused`,
+      );
+    }
+  }
+
   /** Sends a stored key with another path, query or body. No write explains it, were it applied. */
-  private async reuseKey({ method, body, write, idempotencyKey }: HttpWrite): Promise<void> {
+  private async reuseKey({ method, body, write, idempotency }: HttpWrite): Promise<void> {
     const originalPath = getPath(write.key);
     const [path, otherBody] = this.options.random.drawItem<[string, Buffer]>([
       [originalPath.replace(/[^/]*$/, REUSED_KEY_ID), body],
       [`${originalPath}?other`, body],
       [originalPath, body.length > 0 ? Buffer.from(body).reverse() : Buffer.of(0)],
     ]);
-    const result = await this.sendRequest(method, path, otherBody, idempotencyKey);
+    const result = await this.sendRequest(method, path, otherBody, idempotency);
     if (result.kind === 'answered') {
       throw new Error(`${method} ${path} with the key of ${write.id} was not refused`);
     }
@@ -165,7 +194,7 @@ export class HttpClient implements Client {
     method: string,
     path: string,
     body?: Buffer,
-    idempotencyKey?: string,
+    idempotency?: Idempotency,
   ): Promise<Result> {
     const { board, name, nodeUrls, random, timeoutMillis } = this.options;
     const response = await sendHttpRequest(random.drawItem(nodeUrls), {
@@ -175,7 +204,8 @@ export class HttpClient implements Client {
         'Tenure-Last-Position': formatPosition(getLastPosition(this.session)),
         // Node does not set it for a DELETE.
         ...(body && { 'Content-Length': String(body.length) }),
-        ...(idempotencyKey && { 'Idempotency-Key': idempotencyKey }),
+        ...(idempotency && { 'Idempotency-Key': idempotency.key }),
+        ...(idempotency?.timeMillis && { 'Idempotency-Time': String(idempotency.timeMillis) }),
       },
       body,
       timeoutMillis,
@@ -193,9 +223,11 @@ export class HttpClient implements Client {
     if (problem.code === 'history_diverged') {
       this.session.survivingPosition = parsePosition(problem.survivingPosition ?? '');
       this.session = startSession(board, name);
-    } else if (problem.code === 'idempotency_key_reused' && idempotencyKey) {
+    } else if (problem.code === 'idempotency_key_reused' && idempotency) {
       board.refusalCounts.keyReused++;
       return { kind: 'keyReused' };
+    } else if (idempotency?.expectedCode && problem.code === idempotency.expectedCode) {
+      board.refusalCounts.untimely++;
     } else if (!response.headers['retry-after'] || problem.code === 'internal_error') {
       board.protocolErrors.push(`${method} ${path} is answered with ${response.body.toString()}`);
     }

@@ -27,6 +27,7 @@ export class Load {
     readonly boards: BoardRecord[],
     private readonly nodeUrls: string[],
     private readonly seed: number,
+    private readonly isTypeScript: boolean,
   ) {
     for (const [boardIndex, board] of boards.entries()) {
       for (let index = 0; index < 7; index++) {
@@ -113,7 +114,15 @@ export class Load {
   private createOptions(board: BoardRecord, name: string, index: number): ClientOptions {
     const { nodeUrls, phase, seed } = this;
     const timeoutMillis = TIMEOUTS_MILLIS[index % 2] ?? 0;
-    return { name, board, nodeUrls, phase, random: new Random(seed, name), timeoutMillis };
+    return {
+      name,
+      board,
+      nodeUrls,
+      phase,
+      random: new Random(seed, name),
+      timeoutMillis,
+      excludedHttpId: this.isTypeScript ? '..' : undefined,
+    };
   }
 
   private async waitForClients(

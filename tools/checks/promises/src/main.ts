@@ -8,11 +8,13 @@ import { recordRun } from './driver.js';
 import { countMutations, findUndetectedMutations } from './mutations.js';
 import { findMovePeriod, type BoardRecord, type RunRecord } from './record.js';
 import { logStep } from './wait.js';
+import { buildBundle } from './workers.js';
 
 const USAGE = `Usage: bin/check-promises [OPTIONS]
   --duration 10m    Starts rounds of all faults for this long (s, m or h). Default: one round.
   --seed N          Chooses the faults and the requests, but not their timing. Default: random.
   --nodes N         At least 3, the default.
+  --typescript      Runs the TypeScript board, and also kills its workers and deploys it.
   --episodes REGEX  Runs only the faults with matching names, before the final loss.
   --no-partitions   Leaves out the faults that need root and nftables.
   --base-port PORT  Default: 31000.
@@ -26,6 +28,7 @@ function parseOptions() {
       nodes: { type: 'string', default: '3' },
       'base-port': { type: 'string', default: '31000' },
       episodes: { type: 'string', default: '' },
+      typescript: { type: 'boolean' },
       // bin/check-promises acts on this one.
       'no-partitions': { type: 'boolean' },
       record: { type: 'string' },
@@ -40,6 +43,7 @@ function parseOptions() {
     nodeCount: parseInteger('nodes', values.nodes, 3),
     basePort: parseInteger('base-port', values['base-port'], 1),
     episodePattern: new RegExp(values.episodes),
+    isTypeScript: values.typescript,
     recordPath: values.record,
     isHelp: values.help,
   };
@@ -62,6 +66,7 @@ function printSummary(run: RunRecord): void {
     'overloaded responses': ({ refusalCounts }) => refusalCounts.overloaded,
     'reused keys': ({ refusalCounts }) => refusalCounts.keyReused,
     'reused numbers': ({ refusalCounts }) => refusalCounts.numberReused,
+    'refused Idempotency-Times': ({ refusalCounts }) => refusalCounts.untimely,
     answers: (board) => listAnswers(board).length,
     reads: ({ reads }) => reads.length,
     'mirror steps': ({ mirrorSteps }) => mirrorSteps.length,
@@ -105,7 +110,7 @@ function checkRecord(run: RunRecord): boolean {
 }
 
 async function runCommand(): Promise<boolean> {
-  const { nodeCount, basePort, recordPath, isHelp, ...plan } = parseOptions();
+  const { nodeCount, basePort, isTypeScript, recordPath, isHelp, ...plan } = parseOptions();
   if (isHelp) {
     console.log(USAGE);
     return true;
@@ -114,7 +119,8 @@ async function runCommand(): Promise<boolean> {
 
   const directory = mkdtempSync(join(tmpdir(), 'tenure-promises-'));
   logStep(`seed ${plan.seed}; ${directory} is kept if the check fails`);
-  const cluster = await Cluster.startDev(directory, nodeCount, basePort);
+  const bundlePath = isTypeScript ? await buildBundle(directory) : undefined;
+  const cluster = await Cluster.startDev(directory, nodeCount, basePort, bundlePath);
   const run = await recordRun(cluster, plan).finally(() => cluster.stopDev());
   let hasPassed = false;
   try {

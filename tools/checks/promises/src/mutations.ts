@@ -74,6 +74,10 @@ const MUTATIONS: Record<Claim, Mutation[]> = {
   'a move closes no socket on a running node': [
     (_, run) => run.movePeriods.push({ start: 0, end: Infinity }),
   ],
+  'a bucket outage stops no resident board at once, and closes no socket': [
+    (_, run) => (run.outages = [{ start: 0, end: 1 }]),
+    (_, run) => (run.outages = [{ start: 0, end: Infinity }]),
+  ],
   'Activate keeps the connection, or is declined': [
     (board) =>
       findItem(board.replacements, (item) => item.newConnectionId === item.oldConnectionId)

@@ -2,7 +2,7 @@
 // new writes confirmed before the partition ends.
 import { setTimeout as sleep } from 'node:timers/promises';
 import { LEASE_MILLIS, type ClusterNode } from './cluster.js';
-import { drawOtherNode, loseNodeInOutage, type Episode } from './faults.js';
+import { drawOtherNode, listOtherNodes, loseNodeInOutage, type Episode } from './faults.js';
 import { blockConnections, blockReplies, runWithRules } from './firewall.js';
 
 export const PARTITION_EPISODES: Record<string, (episode: Episode) => Promise<void>> = {
@@ -46,7 +46,7 @@ export const PARTITION_EPISODES: Record<string, (episode: Episode) => Promise<vo
     ),
 };
 
-function expectProgress(
+export function expectProgress(
   { load, random }: Episode,
   rules: string[],
   minimumMillis = 4000 + random.drawInteger(LEASE_MILLIS),
@@ -57,15 +57,11 @@ function expectProgress(
   });
 }
 
-function separateNodes(node: ClusterNode, others: ClusterNode[]): string[] {
+export function separateNodes(node: ClusterNode, others: ClusterNode[]): string[] {
   return [...blockConnections([node], others), ...blockConnections(others, [node])];
 }
 
 function blockInboundConnections(episode: Episode): string[] {
   const action = episode.random.drawItem(['drop', 'reject'] as const);
   return blockConnections(listOtherNodes(episode), [episode.victim], action);
-}
-
-function listOtherNodes({ cluster, victim }: Episode): ClusterNode[] {
-  return cluster.nodes.filter((node) => node !== victim);
 }

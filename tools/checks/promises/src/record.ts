@@ -128,14 +128,18 @@ export interface SocketLoss {
   time: number;
 }
 
-/** A period in which objects moved and no node failed. */
-export interface MovePeriod {
+export interface Period {
   start: number;
   end: number;
+}
+
+/** A period in which objects moved and no node failed. */
+export interface MovePeriod extends Period {
   drainedUrl?: string;
 }
 
-export type RefusalKind = 'window' | 'retry' | 'overloaded' | 'keyReused' | 'numberReused';
+export type RefusalKind =
+  'window' | 'retry' | 'overloaded' | 'keyReused' | 'numberReused' | 'untimely';
 
 export interface BoardRecord {
   name: string;
@@ -165,8 +169,10 @@ export interface RunRecord {
   /** Unix time before the first request, and so before the first activation. */
   startTimeMillis: number;
   /** The period in which faults exceeded the budget. Earlier writes were in the bucket by then. */
-  lossWindow?: { start: number; end: number };
+  lossWindow?: Period;
   movePeriods: MovePeriod[];
+  /** The bucket outages in which no node failed. */
+  outages: Period[];
   lossCountWithinBudget: number;
   finalLossCount: number;
   verifyErrors: string[];
@@ -186,7 +192,14 @@ export function createBoardRecord(name: string): BoardRecord {
     ownerChangeTimes: [],
     duplicatePresences: [],
     protocolErrors: [],
-    refusalCounts: { window: 0, retry: 0, overloaded: 0, keyReused: 0, numberReused: 0 },
+    refusalCounts: {
+      window: 0,
+      retry: 0,
+      overloaded: 0,
+      keyReused: 0,
+      numberReused: 0,
+      untimely: 0,
+    },
     history: [],
     exported: [],
     salvaged: [],
@@ -195,7 +208,11 @@ export function createBoardRecord(name: string): BoardRecord {
 }
 
 export function findMovePeriod(run: RunRecord, time: number): MovePeriod | undefined {
-  return run.movePeriods.find(({ start, end }) => start <= time && time <= end);
+  return run.movePeriods.find((period) => containsTime(period, time));
+}
+
+export function containsTime({ start, end }: Period, time: number): boolean {
+  return start <= time && time <= end;
 }
 
 export function startSession(board: BoardRecord, clientName: string): Session {

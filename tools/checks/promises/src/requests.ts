@@ -44,12 +44,12 @@ export interface PendingWrite {
   body: Buffer;
 }
 
-export function drawKey(random: Random, prefix: string): string {
-  return prefix + random.drawItem(IDS);
+function drawKey(random: Random, prefix: string, excludedId?: string): string {
+  return prefix + random.drawItem(IDS.filter((id) => id !== excludedId));
 }
 
-export function drawReadKey(random: Random): string {
-  return drawKey(random, random.drawItem([SHAPE_PREFIX, COUNTER_PREFIX]));
+export function drawReadKey(random: Random, excludedId?: string): string {
+  return drawKey(random, random.drawItem([SHAPE_PREFIX, COUNTER_PREFIX]), excludedId);
 }
 
 export function getId(key: string): string {
@@ -71,6 +71,7 @@ export function createWrite(
   session: Session,
   kind: WriteKind,
   random: Random,
+  excludedId?: string,
 ): PendingWrite {
   const id = `${session.name}/${board.writes.length}`;
   const body = kind === 'put' || kind === 'append' ? createBody(id, kind, random) : Buffer.alloc(0);
@@ -78,7 +79,7 @@ export function createWrite(
     id,
     session: session.name,
     kind,
-    key: drawKey(random, kind === 'increment' ? COUNTER_PREFIX : SHAPE_PREFIX),
+    key: drawKey(random, kind === 'increment' ? COUNTER_PREFIX : SHAPE_PREFIX, excludedId),
     value: computeDigest(body),
     isOrdered: true,
     sentAt: performance.now(),
