@@ -2,6 +2,7 @@ package dev.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.api.ObjectId;
 import dev.tenure.core.cluster.health.HealthMonitor.WithdrawnPeer;
 import dev.tenure.core.cluster.health.Impairment;
 import dev.tenure.simulation.check.Command;
@@ -168,6 +169,22 @@ class PartialFailureScenarioTest {
     assertThat(cluster.getNodesExcept(node)).allMatch(SimulatedNode::isReady);
     endFault.run();
     fleet.runUntilSettled(Duration.ofSeconds(30));
+  }
+
+  @Test
+  void onlyNodeThatCannotListItsNewPeersGivesUpItsObjects() {
+    var cluster = SimulatedCluster.startNodes(1, SEED);
+    SimulatedNode node = cluster.getNodes().getFirst();
+    ObjectId objectId = Ledger.getObjectId(0);
+    cluster.writeAndWaitForAck(objectId);
+    LastingFault.BUCKET_LISTS_FAIL.start(cluster.getFleet(), node);
+
+    SimulatedNode peer = cluster.getFleet().addNode("zone-0");
+    cluster.getFleet().addNode("zone-0");
+    cluster.waitUntil("the node withdraws", () -> !node.isReady());
+
+    assertThat(cluster.measureDuration(() -> cluster.writeAndWaitForAck(objectId, peer)))
+        .isLessThan(SERVICE_TIMEOUT);
   }
 
   @ParameterizedTest

@@ -19,8 +19,9 @@ import org.slf4j.LoggerFactory;
  * compares its access to both with that of the other nodes.
  *
  * <p>Invariant: an incarnation resigns only on evidence that at least half of the members serve and
- * can write to the bucket. A fault that all nodes share therefore moves nothing. Times are counted
- * in ticks, so that a stall of this process does not advance them.
+ * can write to the bucket, or that a process has joined its only node. A fault that all nodes share
+ * therefore moves nothing. Times are counted in ticks, so that a stall of this process does not
+ * advance them.
  *
  * <p>Thread: the log's loop.
  */
@@ -94,9 +95,14 @@ public final class HealthMonitor {
     return impairment;
   }
 
-  /** Whether other nodes can take over this node's objects, and should. */
+  /**
+   * Whether other nodes can take over this node's objects, and should. A node that knows no peer
+   * has no follower that could revoke it, and may still be able to renew its lease.
+   */
   public boolean shouldResign() {
-    return impairment == Impairment.PEERS || impairment == Impairment.BUCKET;
+    return impairment == Impairment.PEERS
+        || impairment == Impairment.BUCKET
+        || (impairment == Impairment.PEERS_AND_BUCKET && peers.getSample().isEmpty());
   }
 
   /** Whether a peer has connected to this process, or there was none that could have. */
