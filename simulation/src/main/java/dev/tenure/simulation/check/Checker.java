@@ -51,7 +51,8 @@ public final class Checker {
     this.bucket = bucket;
     inspector = new BucketInspector(bucket);
     budget = new FaultBudget(world, leases);
-    losses = new NoSilentLossInvariant(budget);
+    var epochLogs = new EpochLogs();
+    losses = new NoSilentLossInvariant(budget, epochLogs);
     restorability = new RestorableInvariant(inspector, registry, positions, edits);
     once = new OnceInvariant(registry, losses);
     var oneOwner = new OneOwnerInvariant(registry, losses);
@@ -59,7 +60,16 @@ public final class Checker {
     var wakeUps = new WakeUpInvariant(bucket, registry, restorability);
     invariants =
         List.of(
-            budget, durability, quorum, oneOwner, positions, losses, restorability, once, wakeUps);
+            budget,
+            epochLogs,
+            durability,
+            quorum,
+            oneOwner,
+            positions,
+            losses,
+            restorability,
+            once,
+            wakeUps);
     bucket.addObserver(this::checkBucketChange);
   }
 

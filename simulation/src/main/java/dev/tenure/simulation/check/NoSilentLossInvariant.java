@@ -15,11 +15,13 @@ import java.util.Set;
 final class NoSilentLossInvariant implements Invariant {
   private final Set<IncarnationId> lostLogIds = new HashSet<>();
   private final Map<String, Execution> newestByClient = new HashMap<>();
-
+  private final Map<String, Long> newestEpochByClient = new HashMap<>();
   private final FaultBudget budget;
+  private final EpochLogs epochLogs;
 
-  NoSilentLossInvariant(FaultBudget budget) {
+  NoSilentLossInvariant(FaultBudget budget, EpochLogs epochLogs) {
     this.budget = budget;
+    this.epochLogs = epochLogs;
   }
 
   /** Whether a loss record names the log of {@code write}, or must by the end if it is lost. */
@@ -51,6 +53,8 @@ final class NoSilentLossInvariant implements Invariant {
         || (seen.getGeneration() == newest.getGeneration() && seen.includes(newest))) {
       if (observation.position() != null) {
         newestByClient.put(observation.clientName(), seen);
+        newestEpochByClient.merge(
+            observation.clientName(), observation.position().epoch(), Math::max);
       }
     } else if (!newest.includes(seen)) {
       throw new Violation(
@@ -65,9 +69,15 @@ final class NoSilentLossInvariant implements Invariant {
   /** {@code claim} is from the object's current head, and {@code firstEpoch} is the cluster's. */
   void checkDivergence(String clientName, Claim claim, long firstEpoch) {
     Execution newest = newestByClient.get(clientName);
+    // The client's position may be that of a host's record, in a later log than the execution.
+    IncarnationId logId =
+        newest == null
+            ? null
+            : epochLogs.findLog(
+                newest.getObjectId(), newestEpochByClient.getOrDefault(clientName, 0L));
     if (claim.losses().isEmpty()
         && claim.baseEpoch() < firstEpoch
-        && (newest == null || !budget.isClosedAfterRollback(newest.getLogId()))) {
+        && !budget.isClosedAfterRollback(logId)) {
       throw new Violation(
           "P4", "%s was told of a divergence without a loss entry or a deletion", clientName);
     }
@@ -76,6 +86,7 @@ final class NoSilentLossInvariant implements Invariant {
 
   void forgetClient(String clientName) {
     newestByClient.remove(clientName);
+    newestEpochByClient.remove(clientName);
   }
 
   /** {@code history} is the object's state in the bucket after all faults have ended. */

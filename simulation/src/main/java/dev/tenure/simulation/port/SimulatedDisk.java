@@ -9,11 +9,10 @@ import java.util.function.Supplier;
 
 /** One process's access to a {@link Volume}: one operation at a time, in submission order. */
 public final class SimulatedDisk implements Disk {
+  private static final long FAULT_POLL_NANOS = 5_000_000_000L;
   private static final Success<Done> DONE = new Success<>(new Done());
 
   /** {@code interrupt} leaves what the operation had done when its process ended. */
-  private static final long FAULT_POLL_NANOS = 5_000_000_000L;
-
   private record PendingOperation(Runnable complete, Runnable interrupt) {}
 
   private final World world;
