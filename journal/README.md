@@ -164,6 +164,8 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 - [Finding a slow object](decisions/object-diagnostics.md)
 - [Start-up time](decisions/startup-time.md)
 - [Running 60 nodes on separate machines](decisions/fleet.md)
+- [Results of release 0.1.0 on 60 machines](decisions/fleet-results-0.1.0.md)
+- [What grew with the fleet](decisions/fleet-growth.md)
 - [The peak on nine machines](decisions/nine-machines.md)
 - [The peak on sixty machines](decisions/sixty-machines.md)
 

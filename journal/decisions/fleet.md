@@ -1,6 +1,6 @@
 # Running 60 nodes on separate machines
 
-The machines and the method are in [scaling](../../docs/operations/scaling.md). Each figure here is from one run.
+The machines and the method are in [the results](fleet-results-0.1.0.md). Each figure here is from one run.
 
 ## Most packets were cursors
 
