@@ -172,6 +172,7 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 ## Testing
 
 - [Simulation: the oracle, its sensitivity, and the bugs it found](decisions/simulation.md)
+- [The liveness failures of random seeds](decisions/liveness-seeds.md)
 - [Model checking and fuzzing](decisions/model-checking-and-fuzzing.md)
 - [A reference model for the object lifecycle](decisions/reference-model.md)
 - [The fault runner](decisions/fault-runner.md)
