@@ -7,6 +7,8 @@ import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.ForwardingBucket;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HistoryConfig;
+import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.ImportedEpochs;
 import dev.tenure.core.storage.history.SalvageBlob;
 import dev.tenure.core.storage.history.SalvageStore;
@@ -121,6 +123,26 @@ class SalvageStorageTest extends BackupFixtureTest {
 
     assertThat(result.output()).startsWith("KEPT");
     assertThat(result.exitCode()).isZero();
+  }
+
+  @Test
+  void keepsAWriteOfAnEpochThatARecoveryHasReplacedAfterTheHistoryHasExpired() {
+    appendValue("first");
+    checkSuccess(runBackup());
+    deleteKey("test", HistoryKeys.getHeadKey(LARGE_KEY));
+    checkSuccess(runRestore("test", "board/large"));
+    storeWritesOfEpoch(2, 1);
+    for (int count = 0; count < HistoryConfig.createDefault().maxEpochCount(); count++) {
+      Head head = cluster.readHead(LARGE_KEY).head();
+      var position = new Position(head.epoch() + 1, head.getLastPosition().sequence() + 1);
+      appendRecords(cluster, LARGE, List.of(new WriteRecord(position, 1, "user", 1, List.of())));
+    }
+    checkSuccess(run("collect", "--retention", "1d"));
+
+    Result result = run("salvage");
+
+    assertThat(result.output()).startsWith("KEPT");
+    checkSuccess(result);
   }
 
   private void importWithoutEpochs() throws IOException {

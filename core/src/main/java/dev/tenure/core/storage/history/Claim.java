@@ -80,7 +80,7 @@ public record Claim(
       return Position.START;
     }
     return losses.stream()
-        .filter(loss -> loss.covers(position) || loss.coversEpoch(position.epoch()))
+        .filter(loss -> loss.covers(position))
         .map(LossEntry::survivingPosition)
         .findFirst()
         .orElse(position);
@@ -100,9 +100,7 @@ public record Claim(
 
   /** Whether a deletion or a declared loss has removed {@code position} from the history. */
   public boolean explainsAbsence(Position position) {
-    return position.epoch() <= baseEpoch
-        || losses.stream()
-            .anyMatch(loss -> loss.covers(position) || loss.coversEpoch(position.epoch()));
+    return position.epoch() <= baseEpoch || losses.stream().anyMatch(loss -> loss.covers(position));
   }
 
   /** Returns the last epoch that a declared loss has ended, or 0. */

@@ -12,17 +12,12 @@ import dev.tenure.wire.ByteWriter;
  */
 public record LossEntry(IncarnationId incarnation, long epoch, Position survivingPosition) {
   /**
-   * The epochs between that of the surviving write and {@code epoch} have no write in the history.
+   * The epochs after that of the surviving write have no write in the history, at any sequence.
+   * They may be of another object of this name, whose sequences started again at 1.
    */
   boolean covers(Position position) {
-    return position.epoch() >= survivingPosition.epoch()
-        && position.epoch() <= epoch
-        && position.sequence() > survivingPosition.sequence();
-  }
-
-  /** Such an epoch may be of another object of this name, whose sequences started again at 1. */
-  boolean coversEpoch(long lostEpoch) {
-    return lostEpoch > survivingPosition.epoch() && lostEpoch <= epoch;
+    return position.epoch() <= epoch
+        && SalvageStore.WRITE_ORDER.compare(position, survivingPosition) > 0;
   }
 
   void write(ByteWriter writer) {
