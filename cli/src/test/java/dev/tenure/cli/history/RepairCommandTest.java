@@ -90,6 +90,18 @@ class RepairCommandTest extends BackupFixtureTest {
   }
 
   @Test
+  void collectReplacesALostWitnessWithOneOfTheEnabledFormat() {
+    deleteKey("test", HeadWitness.PREFIX + LARGE_KEY);
+
+    checkSuccess(run("collect", "--retention", "1d"));
+
+    try (BucketSession session = openSession("test")) {
+      assertThat(session.readWitness(LARGE_KEY))
+          .isEqualTo(HeadWitness.createForCollection(session.readHead(LARGE_KEY).head()));
+    }
+  }
+
+  @Test
   void rejectsAMissingOrAmbiguousSelection() {
     assertThat(run("repair").exitCode()).isEqualTo(2);
     assertThat(run("repair", "--all", "board/large").exitCode()).isEqualTo(2);

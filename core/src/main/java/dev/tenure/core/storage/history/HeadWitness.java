@@ -5,6 +5,8 @@ import dev.tenure.api.Position;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.bucket.Envelope;
+import dev.tenure.core.bucket.Json;
+import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.port.Bucket;
@@ -16,6 +18,7 @@ import dev.tenure.wire.MalformedDataException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -273,7 +276,7 @@ public record HeadWitness(
   }
 
   /**
-   * Makes the heads before {@code head} count as damaged, if the bucket's witness has format 5.
+   * Makes the heads before {@code head} count as damaged, if format 5 is enabled.
    *
    * @param callback gets false if the witness is ahead of {@code head}. In a later epoch, it may
    *     confirm the claim of an earlier head that the bucket has put back.
@@ -283,7 +286,24 @@ public record HeadWitness(
     String key = PREFIX + objectKey;
     HeadWitness witness = createForCollection(head);
     bucket.get(
-        key, found -> witness.replace(bucket, key, FormatVersion.BASELINE, found, head, callback));
+        key,
+        found -> {
+          IntConsumer store = format -> witness.replace(bucket, key, format, found, head, callback);
+          if (decode(found).hasBaselineFormat()) {
+            readEnabledFormat(bucket, store);
+          } else {
+            store.accept(FormatVersion.ERASURE_LIMIT);
+          }
+        });
+  }
+
+  private static void readEnabledFormat(BucketClient bucket, IntConsumer callback) {
+    bucket.get(
+        ClusterIdentity.KEY,
+        found ->
+            callback.accept(
+                Json.findFormatVersion(found.map(Bucket.Found::body).orElse(new byte[0]))
+                    .orElse(FormatVersion.BASELINE)));
   }
 
   /** Like {@link #store}, without the read, for an object that probably has no witness. */
