@@ -113,3 +113,26 @@ Writing `collection.pml` showed that a paused owner then deletes the snapshot of
 **A shutdown that does not end.** A disk returned with salvage for an object of an uncommitted import, and `SalvageDelivery` retried without a bound.
 Skipping staged heads would fix that case alone, and would give up the delivery to an import that is resumed. A node that shuts down now ends any
 delivery that has made no progress for 10 s. The records are in the bucket by then.
+
+## Before release 0.3.0
+
+| Run | Failed |
+|---|---|
+| Seeds 100,001 to 102,000 | 2 |
+| Seeds 200,001 to 202,500, with the fixes of `repair` and `collect` | 1 |
+| 1,500 seeds of a variant that always has backups, recoveries, salvage, lost disks and lost heads, and seven times the alarms | 5 |
+
+| Cause | Whose | Fix |
+|---|---|---|
+| `repair` called a head intact that only a log showed to be rolled back. | Product | See [damaged objects](damaged-objects.md). |
+| A write of an epoch that a recovery had replaced was listed as `UNKNOWN` once the history had expired, with exit code 1. One caller had half of a loss entry's test. | Product | `LossEntry.covers` is the whole test. |
+| `collect` replaced a lost witness with one of format 4. After the head's loss, nothing had the erasure limit, and a late disk's erased writes were stored. | Product | It reads the enabled format first. |
+| A write was listed as kept while its object was deleting itself, and the deletion then erased it. | Model | A self-deletion counts until it is known to be finished. |
+| `salvage --apply` repeated a restore that a damaged object had lost. | Model | It may undo what that restore undid. |
+| A head was rolled back whose witness was deferred to a log that had lost all its disks. The loss was declared. | Model | No evidence remains, so that fault is not injected. |
+| A backup that overlapped a deletion and a recovery had the earlier objects. | Model | Only a later cut must show the recovery's pending work. |
+
+**The alarm run that came back.** An earlier run's report was that a recovery from a backup had brought back a salvaged alarm run. Its seed is lost, and none of these seeds repeated it.
+A script gives that symptom without a fault of the product. A backup holds a write that is still kept, the write is applied, and the object is deleted and recovered.
+The write is then kept again, and applies once in the recovered history. `erased` allowed that, and `once` did not. It does now, for a write that may be lost.
+That this was the earlier failure is an inference.

@@ -10,6 +10,9 @@ sealed interface Change {
 
   record Restore(Interval interval, State target) implements Change {}
 
+  /** Salvage of the records of a lost {@code restore}, which touch no key of a later write. */
+  record SalvagedRestore(Interval interval, Restore restore) implements Change {}
+
   /** It changes no state, but erases salvaged writes. */
   record Purge(Interval interval) implements Change {}
 
@@ -26,6 +29,8 @@ sealed interface Change {
     return switch (this) {
       case Deletion _ -> true;
       case Restore restore -> !restore.target.contains(write);
+      case SalvagedRestore(Interval _, Restore restore) ->
+          restore.mayRemove(write) && write.timeNanos() <= restore.interval.getEndNanos();
       case Purge _, Creation _ -> false;
       case DiskLoss _, AcceptedLoss _ -> mayLose(write);
     };
@@ -36,13 +41,14 @@ sealed interface Change {
     return switch (this) {
       case DiskLoss loss -> loss.writes.contains(write);
       case AcceptedLoss loss -> write.timeNanos() <= loss.interval.getEndNanos();
-      case Deletion _, Restore _, Purge _, Creation _ -> false;
+      case Deletion _, Restore _, SalvagedRestore _, Purge _, Creation _ -> false;
     };
   }
 
   default boolean mayAdd(Write write) {
     return switch (this) {
       case Restore restore -> restore.target.contains(write);
+      case SalvagedRestore salvaged -> salvaged.restore.mayAdd(write);
       case Creation creation -> creation.cut.getLine(write.objectId()).state().contains(write);
       // The lost part of the history may hold the restore that undid the write.
       case AcceptedLoss _ -> true;

@@ -33,6 +33,9 @@ final class Faults {
   private final List<DataDirectory> missingDisks = new ArrayList<>();
   private final Map<String, List<byte[]>> earlierHeads = new HashMap<>();
 
+  /** The logs of the epochs through this one may have lost their last records. */
+  private long lastLostEpoch;
+
   Faults(
       Deployment deployment,
       ReferenceModel model,
@@ -185,6 +188,7 @@ final class Faults {
     }
     log.print("all disks are lost");
     model.recordDiskLoss();
+    lastLostEpoch = World.START_WALL_MILLIS + world.getNowNanos() / 1_000_000;
     setBucketFaults(BucketFaults::clear);
     nodes.forEach(SimulatedNode::start);
   }
@@ -202,7 +206,7 @@ final class Faults {
 
   /**
    * A head that is lost together with its witness, or ahead of it, is outside the fault model. With
-   * {@code mayBeDeferred}, the log of a running owner may stand in for the witness.
+   * {@code mayBeDeferred}, a log that has not lost its disks may stand in for the witness.
    */
   private boolean isWitnessed(ObjectModel object, boolean mayBeDeferred) {
     var key = ObjectKey.of(object.getId());
@@ -212,7 +216,10 @@ final class Faults {
     }
     Head head = Head.decode(key, body);
     HeadWitness witness = new BucketInspector(fleet.getBucket()).readWitness(key);
-    boolean isLoggedInstead = mayBeDeferred && HeadWitness.of(head).differsOnlyInWrites(witness);
+    boolean isLoggedInstead =
+        mayBeDeferred
+            && head.epoch() > lastLostEpoch
+            && HeadWitness.of(head).differsOnlyInWrites(witness);
     return witness.epoch() == head.epoch()
         && (witness.lastPosition().equals(head.getLastPosition()) || isLoggedInstead);
   }

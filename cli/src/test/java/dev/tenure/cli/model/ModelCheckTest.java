@@ -1,5 +1,6 @@
 package dev.tenure.cli.model;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -65,6 +66,58 @@ class ModelCheckTest {
     object.checkRead(observe(State.EMPTY, null));
 
     assertViolation("once", () -> object.checkRead(observe(state, null)));
+  }
+
+  @Test
+  void acceptsTheReturnOfASalvagedWriteOnlyAfterARecovery() {
+    object.recordChange(new Change.DiskLoss(advanceTime(), Set.of(write)));
+    Cut backup = createCut(object, State.EMPTY);
+    object.checkRead(observe(state, null));
+    object.recordChange(new Change.Deletion(advanceTime()));
+    object.checkRead(observe(State.EMPTY, null));
+    assertViolation("once", () -> object.checkRead(observe(state, null)));
+
+    object.recordChange(new Change.Creation(advanceTime(), backup));
+
+    object.checkRead(observe(state, null));
+  }
+
+  @Test
+  void rejectsTheReturnOfAWriteThatNeitherTheBackupNorTheSalvageHas() {
+    object.recordChange(new Change.Deletion(advanceTime()));
+    object.checkRead(observe(State.EMPTY, null));
+    object.recordChange(new Change.Creation(advanceTime(), createCut(object, State.EMPTY)));
+
+    assertViolation("once", () -> object.checkRead(observe(state, null)));
+  }
+
+  @Test
+  void letsSalvageRepeatARestoreOnlyAfterItsLossAndForEarlierWrites() {
+    object.recordChange(new Change.Restore(advanceTime(), State.EMPTY));
+    advanceTime();
+    Write later = runHandler(object, "later", Write.Kind.PLAIN);
+    Interval beforeLoss = advanceTime();
+    object.recordSalvage(beforeLoss);
+    object.recordDamage(world.getNowNanos());
+    object.recordChange(new Change.AcceptedLoss(advanceTime()));
+    Interval afterLoss = advanceTime();
+    object.recordSalvage(afterLoss);
+
+    assertFalse(object.mayBeRemoved(write, beforeLoss));
+    assertTrue(object.mayBeRemoved(write, afterLoss));
+    assertFalse(object.mayBeRemoved(later, afterLoss));
+  }
+
+  @Test
+  void letsASelfDeletionEraseAKeptWriteOnlyIfItWasUnfinishedAtTheListing() {
+    runHandler(object, "deletion", Write.Kind.DELETE);
+    object.recordKeptWrite(write, advanceTime());
+    object.recordDeletion(advanceTime());
+    assertTrue(object.mayBeDiscarded(write));
+
+    object.recordKeptWrite(write, advanceTime());
+
+    assertFalse(object.mayBeDiscarded(write));
   }
 
   @Test

@@ -109,6 +109,17 @@ final class ObjectModel {
     keptSinceNanos.put(write, listing.getStartNanos());
   }
 
+  /** Records a command that applies salvage. Only a damaged object loses a restore. */
+  void recordSalvage(Interval command) {
+    for (Change change : List.copyOf(changes)) {
+      if (change instanceof Change.Restore restore
+          && hasChange(
+              restore.interval().extendThrough(command), Change.AcceptedLoss.class::isInstance)) {
+        changes.add(new Change.SalvagedRestore(command, restore));
+      }
+    }
+  }
+
   void recordDiscardRequest(Write write) {
     discardedWrites.add(write);
   }
@@ -181,8 +192,22 @@ final class ObjectModel {
         hasChange(since, Change.Purge.class::isInstance) || maySalvage(Write.Kind.PURGE, 0);
     return hasChange(since, each -> !(each instanceof Change.DiskLoss) && each.mayRemove(write))
         || maySalvage(Write.Kind.DELETE, write.timeNanos())
+        || hasUnfinishedSelfDeletion(write.timeNanos(), since)
         || discardedWrites.contains(write)
         || (mayBePurged && mayBeLost(write));
+  }
+
+  /** An object that deletes itself erases its salvage only once its outbox is empty. */
+  private boolean hasUnfinishedSelfDeletion(long minTimeNanos, Interval interval) {
+    return writes.stream()
+        .filter(each -> each.kind() == Write.Kind.DELETE && each.timeNanos() >= minTimeNanos)
+        .anyMatch(
+            deletion -> streamErasuresBefore(deletion.getMarker(), interval).findAny().isEmpty());
+  }
+
+  private Stream<Erasure> streamErasuresBefore(String value, Interval interval) {
+    return erasures.stream()
+        .filter(erasure -> erasure.interval.precedes(interval) && erasure.values.contains(value));
   }
 
   /** Records a finished deletion, which covers every write that ran before {@code interval}. */
@@ -219,8 +244,7 @@ final class ObjectModel {
 
   /** Whether {@code value} was erased before {@code interval}, and no earlier copy was put back. */
   boolean isErased(String value, Interval interval) {
-    return erasures.stream()
-        .filter(erasure -> erasure.interval.precedes(interval) && erasure.values.contains(value))
+    return streamErasuresBefore(value, interval)
         .anyMatch(
             erasure ->
                 !hasChange(
@@ -306,7 +330,11 @@ final class ObjectModel {
     Interval between = earlier.interval().extendThrough(later.interval());
     for (Write write : earlier.state().writes()) {
       if (!later.state().contains(write)
-          && !hasChange(between, each -> each instanceof Change.Restore && each.mayRemove(write))) {
+          && !hasChange(
+              between,
+              each ->
+                  (each instanceof Change.Restore || each instanceof Change.SalvagedRestore)
+                      && each.mayRemove(write))) {
         throw new Violation("divergence", "%s continues %s without %s", later, earlier, write);
       }
     }
@@ -332,11 +360,17 @@ final class ObjectModel {
       if (!earlier.state().contains(write)
           && confirmations.get(write).precedes(earlier.interval())
           && !hasChange(between, change -> change.mayAdd(write))
+          && !mayBeKeptAgain(write, between)
           && !mayAwaitSalvage(write, earlier.interval())) {
         throw new Violation(
             "once", "%s was removed before %s, and is back in %s", write, earlier, later);
       }
     }
+  }
+
+  /** A creation from a cut that precedes the salvage of {@code write} leaves it to be applied. */
+  private boolean mayBeKeptAgain(Write write, Interval interval) {
+    return mayBeLost(write) && hasChange(interval, Change.Creation.class::isInstance);
   }
 
   /**

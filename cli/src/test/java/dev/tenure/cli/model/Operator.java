@@ -217,6 +217,7 @@ final class Operator {
     if (object.maySalvage(Write.Kind.PURGE, 0)) {
       object.recordChange(new Change.Purge(interval));
     }
+    object.recordSalvage(interval);
     String commandLine =
         "salvage %s --apply %s %s".formatted(object.getId(), selection, isForced ? "--force" : "");
     return runOnOwner(object, commandLine, interval, drawWaitCount(4));

@@ -36,7 +36,7 @@ final class ReferenceModel {
   private final List<State> statesAfterWrites = new ArrayList<>();
   private final Map<String, Write> causesByWorkId = new HashMap<>();
   private final Map<String, Long> uploadNanosByValue = new HashMap<>();
-  private final Set<Write> rewoundWrites = new HashSet<>();
+  private final Map<Write, Long> rewindNanosByWrite = new HashMap<>();
   private final Set<String> durableValues = new HashSet<>();
 
   ReferenceModel(EventLog log, int objectCount) {
@@ -97,14 +97,14 @@ final class ReferenceModel {
           && cut.getLine(cause.objectId()).pendingWorkIds().contains(write.workId())
           && undone.overlaps(new Interval(write.timeNanos(), write.timeNanos()))) {
         log.countPath("pending_work_recreated");
-        rewoundWrites.add(write);
+        rewindNanosByWrite.put(write, creation.getStartNanos());
       }
     }
   }
 
   /** Records that a command may create {@code ids} from {@code cut}. */
   void recordCreation(Cut cut, Set<ObjectId> ids, Interval interval) {
-    rewoundWrites.clear();
+    rewindNanosByWrite.clear();
     for (ObjectId id : ids) {
       getObject(id).recordChange(new Change.Creation(interval, cut));
       getObject(id).recordChange(new Change.AcceptedLoss(interval));
@@ -187,7 +187,7 @@ final class ReferenceModel {
         && target.getWrites().stream()
             .filter(
                 write ->
-                    write.workId().equals(cause.getFollowUpId()) && !rewoundWrites.contains(write))
+                    write.workId().equals(cause.getFollowUpId()) && !isRewoundBefore(write, cut))
             .noneMatch(
                 write -> target.mayBeRemoved(write, write.getIntervalThrough(cut.interval())))) {
       throw new Violation(
@@ -198,6 +198,11 @@ final class ReferenceModel {
           cause,
           target.getId());
     }
+  }
+
+  /** A cut that has started earlier may hold the objects as they were before their deletion. */
+  private boolean isRewoundBefore(Write write, Cut cut) {
+    return rewindNanosByWrite.getOrDefault(write, Long.MAX_VALUE) <= cut.interval().getStartNanos();
   }
 
   private void checkCause(Cut cut, Write write) {
