@@ -49,6 +49,19 @@ Not built:
 - **Opening the client port only when the node is ready.** The kernel refuses more cheaply, but `/live` is on that port.
 - **Waiting for a late owner.** A node that starts later than both of its followers is not its own heir. If fewer than half of the members answer then, its boards are claimed first.
 
+## Thirty processes on six cores
+
+They had 2 shards each, 92 peer connections when idle, and up to 358 under load. The cores were saturated, so the times say nothing.
+
+| Run | Result |
+|---|---|
+| A kill, before the changes, at 600 writes/s | No violation or failed write. The probes never ended, and the read-back took six minutes. |
+| A kill, after them, at 150 writes/s | No violation or failed write. The slowest write took 0.6 s. |
+| A restart of all | All 30 logs were closed and drained. It fell into the generator's set-up, which gave up, so no write was checked. |
+| A rolling restart by zones | 308 s, and 46 listings of `members/` a node. The load covered the first 160 s: no violation or failed write, and 43 disconnects. |
+
+The restart started 361 recoveries for its 30 logs. A node that stands by starts its own after 3 to 6 s, and on starved machines the first takes longer. That was not changed.
+
 ## What still grows
 
 | Cost | Why it stays |
