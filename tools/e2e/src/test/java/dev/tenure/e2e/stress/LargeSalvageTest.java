@@ -78,11 +78,13 @@ class LargeSalvageTest {
             .setNodeJavaOptions("-Xmx256m -XX:ActiveProcessorCount=2");
     try (LocalCluster cluster = LocalCluster.start(options);
         var client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      // An epoch from before the cluster's start counts as deleted, and its writes are ignored.
+      long epoch = System.currentTimeMillis();
       for (int offset = 0; offset < WRITE_COUNT; offset++) {
         String key = "losses/%s/salvage-%d-%d".formatted(LOG, offset, offset + 1);
         URI uri =
             cluster.getEmulator().getEndpoint().resolve("/tenure/" + LocalCluster.KEY_PREFIX + key);
-        var body = HttpRequest.BodyPublishers.ofByteArray(encodeSegment(offset));
+        var body = HttpRequest.BodyPublishers.ofByteArray(encodeSegment(epoch, offset));
         HttpRequest request = HttpRequest.newBuilder(uri).PUT(body).build();
         assertThat(client.send(request, BodyHandlers.discarding()).statusCode()).isEqualTo(200);
       }
@@ -101,9 +103,9 @@ class LargeSalvageTest {
     }
   }
 
-  private static byte[] encodeSegment(int offset) {
+  private static byte[] encodeSegment(long epoch, int offset) {
     var put = new Operation.Put("value", new byte[1_000_000]);
-    var record = new WriteRecord(new Position(1, offset + 1), 1, "user", 1, List.of(put));
+    var record = new WriteRecord(new Position(epoch, offset + 1), 1, "user", 1, List.of(put));
     var batch = new ByteWriter();
     LogEntry.writeRecord(batch, ObjectKey.of(OBJECT_ID), record.encode());
     var run = new EntryRun(offset, List.of(new LogEntry(batch.getBuffer(), 0, batch.size())));
