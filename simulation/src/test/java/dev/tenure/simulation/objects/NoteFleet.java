@@ -152,14 +152,14 @@ final class NoteFleet {
                             .execute(id, command, callback)));
   }
 
+  SimulatedClient connect(ObjectId id, SessionListener listener) {
+    return new SimulatedClient(
+        fleet, id, hello -> new SessionRequest(id, Principal.ANONYMOUS, "", "", hello), listener);
+  }
+
   /** Opens a socket that mirrors all keys. */
   SimulatedClient subscribe(ObjectId id, SessionListener listener) {
-    var client =
-        new SimulatedClient(
-            fleet,
-            id,
-            hello -> new SessionRequest(id, Principal.ANONYMOUS, "", "", hello),
-            listener);
+    SimulatedClient client = connect(id, listener);
     waitUntil("the mirror is complete", () -> client.getSession().findMirror("") != null);
     return client;
   }

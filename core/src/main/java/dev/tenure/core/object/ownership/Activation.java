@@ -53,8 +53,7 @@ import org.slf4j.LoggerFactory;
 public final class Activation<R extends ResidentObject> {
   private static final Logger LOGGER = LoggerFactory.getLogger(Activation.class);
 
-  /** A lease that takes longer than this to resolve is probably being recovered. */
-  private static final long PREFETCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long REVOCATION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** Prefetched states cannot be evicted, and a recovery may wait minutes for a disk. */
   private static final long PREFETCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -105,6 +104,7 @@ public final class Activation<R extends ResidentObject> {
 
   private final LoadMemory memory;
   private final ActivationQueue.Ticket ticket;
+  private Cancellable revocationTimer = Cancellable.NONE;
   private Cancellable prefetchTimer = Cancellable.NONE;
 
   /** When the search for the head started; null if that head must not be inherited. */
@@ -139,7 +139,7 @@ public final class Activation<R extends ResidentObject> {
   void start(@Nullable StoredHead knownHead) {
     baseState.complete(Optional.empty());
     if (knownHead == null) {
-      ticket.queueHeadRead(this::searchHead);
+      ticket.queueHeadRead(this::searchHeadIfNeeded);
     } else {
       route(knownHead);
     }
@@ -163,6 +163,16 @@ public final class Activation<R extends ResidentObject> {
 
   void forbidInheritance() {
     searchStartNanos = null;
+  }
+
+  /** Clients that have left the queue retry on other nodes, each of which would read the head. */
+  private void searchHeadIfNeeded() {
+    if (placer.hasWaiters() || ticket.isUrgent()) {
+      searchHead();
+    } else {
+      host.recordEvent("activation_abandoned");
+      callback.accept(Locator.createFailure(ErrorCode.UNAVAILABLE, "no request waits for " + id));
+    }
   }
 
   private void searchHead() {
@@ -267,8 +277,7 @@ public final class Activation<R extends ResidentObject> {
           onHead -> onHead.accept(head.advance(head.manifest(), 0)));
       return;
     }
-    boolean isMember =
-        host.cluster().getMembers().stream().anyMatch(member -> member.incarnation().equals(owner));
+    boolean isMember = isMember(owner);
     if (!isMember
         && !hasBaseState
         && placer.selectTakeoverPlacement(owner, stored.head().schemaVersion()).orElse(null)
@@ -292,22 +301,14 @@ public final class Activation<R extends ResidentObject> {
                   }
                   closed.await(result -> takeOver(stored, result));
                 }));
-    Cancellable timer =
-        host.scheduler()
-            .schedule(
-                isMember ? PREFETCH_DELAY_NANOS : 0,
-                () -> {
-                  if (!isCancelled) {
-                    isTakeover.complete(true);
-                  }
-                });
+    watchRevocation(owner, isMember ? REVOCATION_POLL_NANOS : 0, isTakeover);
     var local = new Member(ownership.getLog().getIncarnation(), host.cluster().getLocalPeer());
     new TailResolver(host.cluster(), key, stored.head())
         .resolveTail(
             local,
             result -> {
               isResolved.complete(true);
-              timer.cancel();
+              revocationTimer.cancel();
               prefetchTimer.cancel();
               if (isCancelled) {
                 return;
@@ -323,6 +324,30 @@ public final class Activation<R extends ResidentObject> {
                 }
               }
             });
+  }
+
+  private boolean isMember(IncarnationId incarnation) {
+    return host.cluster().getMembers().stream()
+        .anyMatch(member -> member.incarnation().equals(incarnation));
+  }
+
+  /**
+   * A slow read of a lease is no evidence of a failover. Loading a live owner's state for it would
+   * slow the bucket further.
+   */
+  private void watchRevocation(IncarnationId owner, long delayNanos, Pending<Boolean> isTakeover) {
+    Runnable check =
+        () -> {
+          if (isCancelled || ownership.isEnded()) {
+            return;
+          }
+          if (isMember(owner)) {
+            watchRevocation(owner, REVOCATION_POLL_NANOS, isTakeover);
+          } else {
+            isTakeover.complete(true);
+          }
+        };
+    revocationTimer = host.scheduler().schedule(delayNanos, check);
   }
 
   /** Starts the epoch that the previous owner has claimed for this incarnation (R19). */

@@ -83,6 +83,10 @@ final class ActivationQueue {
           - (headReads.waiting.containsKey(this) ? headReads.advanceNanos : readStartNanos);
     }
 
+    boolean isUrgent() {
+      return isUrgent;
+    }
+
     void markUrgent() {
       isUrgent = true;
       if (step != null) {
