@@ -17,6 +17,9 @@ replayed on `a8b9ae5b`, and were traced there before any change redrew them.
 | 315604 | An object never answers | The only node could not list, so it could not admit the nodes that joined. It withdrew, but renewed its lease, and had no follower to revoke it. | A node that knows no peer resigns when it withdraws. | `PartialFailureScenarioTest` |
 | 438651 | P4: a divergence without a loss entry | The checker. An undetectable rollback lost an heir's records, and the client was rightly told. Its position was a host's record in that log, but the check looked at the log of its last handler run. | The check takes the log of the position. | |
 
+Seed 1000024075 stays open. A node ran for a hundredth of the time, was revoked three times in 30 s, and still reported ready. One client's two requests to it took 7.5 s and over 9 s.
+In 30 scripted runs with four idle nodes, such a node withdrew after 18 to 48 s. A quicker rule must not make nodes on an overloaded machine withdraw, and was not tried.
+
 Each scripted test fails without its fix. Seed 1973 had an earlier fix without a test. `229678f8`, which routes a command again, is the likely one, and now has a test
 in `ObjectCommandScenarioTest`. That is a guess: the seed passes on that commit's parent.
 
@@ -36,3 +39,5 @@ in `ObjectCommandScenarioTest`. That is a guess: the seed passes on that commit'
 | `41a57263` before its rebase | 400,000 | 40,000 | 1: 438651 |
 | `41a57263` before its rebase | 1,000,010,000 (scripts) | 4,000 | 0 |
 | `21b5ec25` before its rebase | 500,000 | 60,000 | 0 |
+| `9efc099c` | 600,000 | 30,000 | 0 |
+| `9efc099c` | 1,000,020,000 (scripts) | 8,000 | 1: 1000024075 |

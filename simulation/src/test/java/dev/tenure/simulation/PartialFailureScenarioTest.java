@@ -265,6 +265,22 @@ class PartialFailureScenarioTest {
   }
 
   @Test
+  @ExpectedFailure(message = "time until the withdrawal")
+  void nodeThatIsAHundredTimesSlowerWithdrawsWithinTenSeconds() {
+    var cluster = SimulatedCluster.startNodes(4, SEED);
+    cluster.getNodes().forEach(node -> node.getBucketFaults().hasS3Latency = true);
+    LastingFault.SLOW_CPU.start(cluster.getFleet(), cluster.getNodes().getFirst());
+
+    Duration duration =
+        cluster.measureDuration(
+            () ->
+                cluster.waitUntil(
+                    "the node withdraws", () -> cluster.getEventCount("node_withdrawn") > 0));
+
+    assertThat(duration).as("time until the withdrawal").isLessThan(Duration.ofSeconds(10));
+  }
+
+  @Test
   void noNodeWithdrawsOnAnOverloadedMachine() {
     var cluster = SimulatedCluster.startNodes(3, SEED);
     var writers = new Writers(cluster);
