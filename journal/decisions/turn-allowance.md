@@ -43,3 +43,24 @@ So continuations can still be dropped, which stays a known issue. Each one is no
 |---|---|
 | Run the failure continuations | They belong to an instance whose handler ended halfway, so they could store or send fields that were rolled back. |
 | A handler on the new instance that is told of them | A failover drops continuations too, and cannot call it. `onActivate` covers both, and the result of a dropped call already starts it. |
+
+## Can the wait do without its timeout?
+
+**A wait for the wrong output.** A holder with a large answer kept the allowance until all of the node's output was small. Replies counted as output until their continuation runs.
+In a test, 109 MB of replies waited behind a handler that needed the allowance, so the holder waited for that handler, which dropped its continuations after 10 s.
+With a timeout of 300 s it got the allowance after 17 s, which is when the handler's own timeout abandons the turn. Replies now have a purpose of their own. A holder also ends its wait once output and replies together
+are back at their size before its overdraft, with at most an allowance of other output, so overdrafts still do not add up. The test then drops nothing. The first version discounted all earlier output,
+which `ReadShortageTest` refused: a node whose budget is held by output must not lend its reserve again.
+
+**What remains** is a holder whose own write or output does not leave within 10 s: a commit without a quorum, a slow reader, or a reply to the waiting object.
+Handler A has changed fields and needs an allowance. Turn B holds the only one, for output that cannot leave yet. There are four choices:
+
+| Choice | Result |
+|---|---|
+| Give A another allowance | Any number of handlers can be in A's place, so the memory has no bound. An earlier attempt ended nodes that way. A fixed second one only moves the case. |
+| A waits without a timeout | Each waiter keeps a thread and what it has allocated, again without a bound. If B's output is a reply to A, the wait is a deadlock. |
+| Never run a turn without its allowance, and never take it from a blocked one | The memory is bounded. One slow reader then stops every object that has a continuation, and the same reply is a deadlock of all of them. |
+| End A | Its fields are no longer those of any transaction, so no code of that instance may run. The continuations are dropped. |
+
+So bounded memory, progress and the survival of every continuation cannot all hold, unless the host may also discard B's output. Failing such replies would break the deadlock, and leave the stall. That was not built.
+The drop is reported as far as a new instance can learn of it: a deferred request gets `unknown`, a deferred socket `unavailable`, and the dropped call's result starts `onActivate`.

@@ -57,7 +57,10 @@ public enum MemoryPurpose {
   /** What a turn of an instance with waiting continuations reserves in advance. */
   ALLOWANCE(MemoryPool.WORK),
   /** The resident memory of the processes that run scripts. */
-  SCRIPT(MemoryPool.STATE);
+  SCRIPT(MemoryPool.STATE),
+
+  /** The replies to calls that wait for their continuations. */
+  REPLY(MemoryPool.WORK);
 
   private static final int MAX_SMALL_INPUT_BYTES = 4 << 10;
 

@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Instances with waiting continuations, on nodes whose budget is used up. */
 class AllowanceTest {
   private static final String LARGE_WRITE = "fill a 8000000;put a done";
+  private static final int REPLY_BYTES = 4_000_000;
 
   private final ObjectFleet fleet = ObjectFleet.start(Caller::new);
   private final MemoryBudget ownerBudget =
@@ -32,6 +33,7 @@ class AllowanceTest {
       fleet.fleet.getNodes().stream()
           .map(node -> node.getCore().getContext().memory().getBudget())
           .toList();
+  private ObjectId neighbor;
   private long peakWriteBytes;
   private int callerInstanceCount;
   private Duration reserveHoldTime = Duration.ZERO;
@@ -46,6 +48,12 @@ class AllowanceTest {
     public Response onRequest(Request request) {
       switch (toText(request.body())) {
         case "poll" -> pollTarget();
+        case "write-behind-replies" -> {
+          callTarget(this::writeBehindReplies);
+          for (long sum = 0; sum < 2 * ownerBudget.getAllowanceBytes(); sum += REPLY_BYTES) {
+            context.call(SECOND, toBytes("reply")).whenDone(_ -> {}, _ -> {});
+          }
+        }
         case "write-later" -> callTarget(this::writeLargeValue);
         case "block-and-write" -> {
           fleet.runFor(Duration.ofMillis(200));
@@ -67,6 +75,22 @@ class AllowanceTest {
         }
       }
       return Response.noContent();
+    }
+
+    @Override
+    public byte[] onCall(ObjectId caller, byte[] payload) {
+      return toText(payload).equals("reply")
+          ? new byte[REPLY_BYTES]
+          : super.onCall(caller, payload);
+    }
+
+    /** Replies arrive while it blocks. The node then fills, and a neighbor takes the allowance. */
+    private void writeBehindReplies() {
+      fleet.runFor(Duration.ofSeconds(3));
+      addHandlerBytes(ownerBudget.getLimitBytes());
+      fleet.submit(neighbor, "GET", "get", null, null);
+      fleet.runFor(Duration.ofSeconds(1));
+      writeLargeValue();
     }
 
     private void writeLargeValue() {
@@ -156,6 +180,28 @@ class AllowanceTest {
     assertThat(countAfterBlockedWrite(Duration.ofSeconds(12)))
         .as("the count of the instance with the continuation")
         .isEqualTo("2");
+  }
+
+  /** Only the turns that follow the waiting handler can free those replies. */
+  @Test
+  void releasesAnAllowanceWithoutWaitingForEarlierRepliesToAHandlerThatNeedsIt() {
+    neighbor =
+        IntStream.range(0, 30)
+            .mapToObj(index -> new ObjectId("test", "" + index))
+            .filter(id -> fleet.findOwner(id).equals(fleet.findOwner(FIRST)))
+            .findFirst()
+            .orElseThrow();
+    fleet.post(neighbor, "fill a " + REPLY_BYTES);
+    fleet.post(neighbor, "poll");
+    fleet.findOwner(FIRST).getLoop().setSlowTurnRate(1);
+
+    fleet.submit(FIRST, "POST", "write-behind-replies", null, null);
+    fleet.runFor(Duration.ofMinutes(1));
+
+    assertThat(fleet.getEventCount("continuation_dropped")).isZero();
+    assertThat(fleet.get(FIRST, "get").body()).isEqualTo("a=done");
+    assertThat(fleet.getEventCount("handler_timed_out")).isZero();
+    assertThat(ownerBudget.getUsedBytes(MemoryPurpose.REPLY)).isLessThan(REPLY_BYTES);
   }
 
   @Test

@@ -35,7 +35,7 @@ record CallWork(Exchange exchange, ObjectId caller, boolean isReadOnly, byte[] p
                 answer -> {
                   byte[] body = answer.body();
                   var reservation =
-                      new Reservation(actor.getMemory().getBudget(), MemoryPurpose.OUTPUT);
+                      new Reservation(actor.getMemory().getBudget(), MemoryPurpose.REPLY);
                   reservation.resizeTo(MemoryBudget.getArrayBytes(body.length));
                   // No copy is needed, because a continuation starts at most once.
                   result.succeed(actor, () -> body, reservation);

@@ -34,6 +34,9 @@ final class TurnAllowance {
   private volatile boolean hasWaited;
   private boolean isOverdrawn;
 
+  /** The node's replies, and up to an allowance of its other output, at the first overdraft. */
+  private long earlierOutputBytes;
+
   /** {@code reservation} is empty if the wait for it has timed out. */
   TurnAllowance(MemoryBudget budget, Scheduler scheduler, Reservation reservation) {
     this.scheduler = scheduler;
@@ -70,7 +73,12 @@ final class TurnAllowance {
       target.resizeTo(byteCount - addedBytes);
       return false;
     }
-    isOverdrawn = true;
+    if (!isOverdrawn) {
+      isOverdrawn = true;
+      earlierOutputBytes =
+          budget.getUsedBytes(MemoryPurpose.REPLY)
+              + Math.min(budget.getAllowanceBytes(), budget.getUsedBytes(MemoryPurpose.OUTPUT));
+    }
     return true;
   }
 
@@ -112,10 +120,15 @@ final class TurnAllowance {
     }
   }
 
-  /** Waits while output keeps the node over its budget. Thread: the shard, after the commit. */
+  /**
+   * Waits while output keeps the node over its budget. Earlier replies do not count, because their
+   * object's handler may wait for this allowance. Thread: the shard, after the commit.
+   */
   void releaseAfterOutput() {
+    long outputBytes =
+        budget.getUsedBytes(MemoryPurpose.OUTPUT) + budget.getUsedBytes(MemoryPurpose.REPLY);
     if (budget.isOverLimit()
-        && budget.getUsedBytes(MemoryPurpose.OUTPUT) > budget.getAllowanceBytes()) {
+        && outputBytes > Math.max(budget.getAllowanceBytes(), earlierOutputBytes)) {
       scheduler.schedule(OUTPUT_POLL_NANOS, this::releaseAfterOutput);
     } else {
       release();
