@@ -121,6 +121,7 @@ delivery that has made no progress for 10 s. The records are in the bucket by th
 | Seeds 100,001 to 102,000 | 2 |
 | Seeds 200,001 to 202,500, with the fixes of `repair` and `collect` | 1 |
 | 1,500 seeds of a variant that always has backups, recoveries, salvage, lost disks and lost heads, and seven times the alarms | 5 |
+| 800 seeds of a longer variant with only backups, recoveries, restores, salvage and lost disks | 2 |
 
 | Cause | Whose | Fix |
 |---|---|---|
@@ -134,5 +135,5 @@ delivery that has made no progress for 10 s. The records are in the bucket by th
 
 **The alarm run that came back.** An earlier run's report was that a recovery from a backup had brought back a salvaged alarm run. Its seed is lost, and none of these seeds repeated it.
 A script gives that symptom without a fault of the product. A backup holds a write that is still kept, the write is applied, and the object is deleted and recovered.
-The write is then kept again, and applies once in the recovered history. `erased` allowed that, and `once` did not. It does now, for a write that may be lost.
+The write is then kept again, and applies once in the recovered history. `erased` allowed that, and `once` did not. It does now, for a write that may still have awaited its salvage at that backup.
 That this was the earlier failure is an inference.

@@ -69,12 +69,14 @@ class ModelCheckTest {
   }
 
   @Test
-  void acceptsTheReturnOfASalvagedWriteOnlyAfterARecovery() {
+  void acceptsTheReturnOfASalvagedWriteOnlyFromABackupThatPrecedesItsSalvage() {
     object.recordChange(new Change.DiskLoss(advanceTime(), Set.of(write)));
-    Cut backup = createCut(object, State.EMPTY);
+    var backup = new Cut("the backup", advanceTime(), createCut(object, State.EMPTY).lines());
     object.checkRead(observe(state, null));
     object.recordChange(new Change.Deletion(advanceTime()));
     object.checkRead(observe(State.EMPTY, null));
+    var laterBackup = new Cut("the backup", advanceTime(), backup.lines());
+    object.recordChange(new Change.Creation(advanceTime(), laterBackup));
     assertViolation("once", () -> object.checkRead(observe(state, null)));
 
     object.recordChange(new Change.Creation(advanceTime(), backup));

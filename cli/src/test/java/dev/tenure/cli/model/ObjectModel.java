@@ -370,7 +370,11 @@ final class ObjectModel {
 
   /** A creation from a cut that precedes the salvage of {@code write} leaves it to be applied. */
   private boolean mayBeKeptAgain(Write write, Interval interval) {
-    return mayBeLost(write) && hasChange(interval, Change.Creation.class::isInstance);
+    return hasChange(
+        interval,
+        change ->
+            change instanceof Change.Creation(Interval _, Cut cut)
+                && mayAwaitSalvage(write, cut.interval()));
   }
 
   /**

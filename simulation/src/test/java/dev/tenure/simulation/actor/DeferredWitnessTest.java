@@ -11,6 +11,7 @@ import dev.tenure.core.object.ownership.ActivationConfig;
 import dev.tenure.core.storage.history.HeadStatus;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.ObjectRepair.Outcome;
+import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.fleet.SimulationConfigs;
 import java.time.Duration;
 import java.util.Map;
@@ -95,6 +96,28 @@ class DeferredWitnessTest extends DamageFixture {
 
     assertThatThrownBy(() -> repairObject(false))
         .hasMessageContainingAll("has confirmed writes in log", "out of date");
+  }
+
+  /** The fault model's limit: the only evidence of the checkpoint was on the lost disks. */
+  @Test
+  void continuesFromARolledBackHeadAfterTheDeclaredLossOfItsLog() {
+    objects.runFor(Duration.ofSeconds(5));
+    objects.findOwner(FIRST).getBucketFaults().conflictingPrefix = "logs/";
+    Position last = objects.post(FIRST, "put b 2").position();
+    objects.waitUntil(
+        "the head has the write", () -> objects.readHead(FIRST).getLastPosition().equals(last));
+    for (SimulatedNode node : objects.fleet.getNodes()) {
+      node.kill();
+      node.getBucketFaults().clear();
+      node.setDirectory(objects.fleet.createDataDirectory());
+    }
+    getBucket().replaceKeys(HEAD_KEY, claimHead);
+
+    objects.fleet.getNodes().forEach(SimulatedNode::start);
+    objects.waitUntil("the loss is declared", () -> objects.getEventCount("loss_declared") >= 3);
+
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1");
+    assertThat(presentPosition(last)).isEqualTo(409);
   }
 
   @Test
