@@ -32,5 +32,12 @@ process, and the later start counts as the newer code, which also makes a rollba
 counts as newer too. A drain ignores the order: preferring new nodes would put a canary's whole load on the other canaries, away from the sockets.
 A bundle that is deployed without a restart does not change the report.
 
-**Not done.** `restore` cannot take an object back to an earlier schema version, because a head keeps the highest version of any write.
-A call between objects does not continue the caller's trace.
+**A restore after a rollback.** A head keeps the highest schema version of any write, so no node could open the object to restore it.
+
+| Option | Result |
+|---|---|
+| Activate it for the command alone | Not built. Waiting requests, alarms and the outbox would each need a guard, and any of their records would label the new data with the old version. |
+| Restore in the command, on the bucket | Not built. Only a node knows the type's kept keys and `onRestore`, and `restore` has no bucket options. |
+| The receiving node writes the head without a claim, as a forced deletion does | Chosen: `SchemaRollback`. It holds one state at a time, so it rewrites all keys. |
+
+**Not done.** A call between objects does not continue the caller's trace.

@@ -13,6 +13,7 @@ import dev.tenure.core.monitoring.Stage;
 import dev.tenure.core.monitoring.TypeStatistics;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
+import dev.tenure.core.object.model.TypeOptions;
 import dev.tenure.core.object.ownership.OwnedObject;
 import dev.tenure.core.object.ownership.ResidentFactory;
 import dev.tenure.core.object.turn.ObjectTurn;
@@ -135,6 +136,11 @@ public final class ActorHost implements ResidentFactory<Actor>, ClusterListener 
   @Override
   public Map<String, Integer> getSchemaVersions() {
     return application.getSchemaVersions();
+  }
+
+  @Override
+  public TypeOptions getTypeOptions(String type) {
+    return application.findDefinition(type).orElseThrow().options();
   }
 
   @Override

@@ -13,6 +13,7 @@ import dev.tenure.core.object.ownership.ClaimedObject;
 import dev.tenure.core.object.ownership.HostContext;
 import dev.tenure.core.object.ownership.ObjectDirectory;
 import dev.tenure.core.object.ownership.ResidentObject;
+import dev.tenure.core.object.ownership.SchemaRollback;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadCheck;
@@ -128,6 +129,20 @@ public final class ObjectCommands<R extends ResidentObject> {
       callback.accept(createUnknown(id));
     } else if (command instanceof ObjectCommand.Delete) {
       deletions.deleteByForce(id, status, deadlineNanos, callback);
+    } else if (head.isLive() && command instanceof ObjectCommand.Restore(HistoryPoint point)) {
+      new SchemaRollback(
+              host,
+              id,
+              status,
+              point,
+              () -> router.isExpired(deadlineNanos),
+              withValue(
+                  callback,
+                  last ->
+                      callback.accept(
+                          last.<Result>map(ObjectCommand.Done::new)
+                              .orElseGet(() -> createUnknown(id)))))
+          .start(() -> router.route(id, 1, command, deadlineNanos, callback));
     } else if (head.isLive() || status instanceof HeadStatus.Damaged) {
       router.route(id, 1, command, deadlineNanos, callback);
     } else if (head.isTombstone() && command instanceof ObjectCommand.RequestDeletion) {

@@ -2,6 +2,7 @@ package dev.tenure.core.object.ownership;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.object.model.TypeOptions;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -18,6 +19,9 @@ public interface ResidentFactory<R extends ResidentObject> {
 
   /** Returns the schema version of each object type that this node's code serves. */
   Map<String, Integer> getSchemaVersions();
+
+  /** {@code type} is a key of {@link #getSchemaVersions}. */
+  TypeOptions getTypeOptions(String type);
 
   /** Creates the actor of a claimed object. It does not append or release inside this call. */
   R createResident(OwnedObject object);

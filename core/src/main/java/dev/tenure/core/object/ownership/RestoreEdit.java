@@ -53,14 +53,9 @@ public record RestoreEdit(StateSnapshot target, TypeOptions options, @Nullable D
             .map(entry -> new Operation.Put(entry.key(), entry.value()));
 
     var marks = new ArrayList<Operation>();
-    int schemaVersion = target.getSchemaVersion();
-    if (schemaVersion == 0 && !options.keptOnRestore().isEmpty()) {
-      // The state before the first write has no version, and the kept keys need theirs.
-      schemaVersion = dropped == null ? current.getSchemaVersion() : dropped.schemaVersion();
-      marks.add(SystemKeys.NO_CHANGE);
-    } else {
-      marks.add(createMigrationMark());
-    }
+    int schemaVersion =
+        selectSchemaVersion(dropped == null ? current.getSchemaVersion() : dropped.schemaVersion());
+    marks.add(keepsSchemaVersion() ? SystemKeys.NO_CHANGE : createMigrationMark());
     if (options.handlesRestore()) {
       marks.add(
           RestoreNotices.createAddition(new Restore(target.getPosition(), current.getPosition())));
@@ -82,6 +77,15 @@ public record RestoreEdit(StateSnapshot target, TypeOptions options, @Nullable D
   @Override
   public boolean needsWakeUp() {
     return options.handlesRestore();
+  }
+
+  int selectSchemaVersion(int currentVersion) {
+    return keepsSchemaVersion() ? currentVersion : target.getSchemaVersion();
+  }
+
+  /** The state before the first write has no version, and the kept keys need theirs. */
+  private boolean keepsSchemaVersion() {
+    return target.getSchemaVersion() == 0 && !options.keptOnRestore().isEmpty();
   }
 
   private Operation createMigrationMark() {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * {@link #advancePast} or {@link #createTombstone}; the other methods amend that next revision.
  *
  * @param id null for a tombstone, and for {@link #ABSENT}
- * @param schemaVersion the highest schema version of any write
+ * @param schemaVersion the highest schema version of any write since the last {@link #withRestore}
  * @param creation the last import or recovery that created an object of this name. It outlasts a
  *     purge and a deletion.
  */
@@ -169,6 +169,11 @@ public record Head(
         Manifest.createStartingAt(start),
         erasureLimit,
         creation);
+  }
+
+  /** Amends this revision with a history whose last state has {@code restoredVersion}. */
+  public Head withRestore(Manifest restored, int restoredVersion) {
+    return new Head(revision, id, claim, restoredVersion, restored, erasureLimit, creation);
   }
 
   public Head withIndexedWakeUp(long timeMillis) {

@@ -1,0 +1,209 @@
+package dev.tenure.core.object.ownership;
+
+import static dev.tenure.core.storage.history.HistoryResult.chain;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.storage.history.CopyMarks;
+import dev.tenure.core.storage.history.EditUploader;
+import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadStatus;
+import dev.tenure.core.storage.history.History;
+import dev.tenure.core.storage.history.HistoryPoint;
+import dev.tenure.core.storage.history.HistoryResult;
+import dev.tenure.core.storage.history.HistoryResult.Cause;
+import dev.tenure.core.storage.history.HistoryResult.Failure;
+import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.core.storage.history.HistoryStore;
+import dev.tenure.core.storage.history.LifecycleMarks;
+import dev.tenure.core.storage.history.StoredHead;
+import dev.tenure.core.storage.state.ObjectState;
+import dev.tenure.core.storage.state.StateSnapshot;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Restores an object whose schema version no node runs. It needs no activation: one CAS adds the
+ * restore in an epoch without an owner, and lowers the head's schema version to the restored one.
+ *
+ * <p>Thread: the event loop.
+ *
+ * @param isExpired whether the command's sender may have reported a timeout
+ * @param callback gets the last position, or an empty result if the outcome is unknown
+ */
+public record SchemaRollback(
+    HostContext<?> host,
+    ObjectId id,
+    HeadStatus status,
+    HistoryPoint point,
+    BooleanSupplier isExpired,
+    Consumer<HistoryResult<Optional<Position>>> callback) {
+
+  /**
+   * Runs {@code onHosted} instead, unless only its schema version keeps the object from running.
+   */
+  public void start(Runnable onHosted) {
+    Head head = status.stored().head();
+    if (!(status instanceof HeadStatus.Intact
+        && status.witness().isFromHead()
+        && isRefused(head))) {
+      onHosted.run();
+      return;
+    }
+    host.batches()
+        .findUncommittedBatch(
+            head,
+            chain(
+                callback,
+                batch -> {
+                  if (batch.isPresent()) {
+                    onHosted.run();
+                  } else if (head.owner() == null) {
+                    readStates(head.advance(head.manifest(), 0));
+                  } else {
+                    takeOver(head, onHosted);
+                  }
+                }));
+  }
+
+  private boolean isRefused(Head head) {
+    return host.factory().getSchemaVersions().containsKey(id.type())
+        && getLocalVersion() < head.schemaVersion()
+        && host.placement()
+                .chooseTarget(
+                    getKey(), id.type(), head.schemaVersion(), host.placement()::isOnLocalDisk)
+            == null;
+  }
+
+  private void takeOver(Head head, Runnable onHosted) {
+    new TailResolver(host.cluster(), getKey(), head)
+        .resolveTail(
+            null,
+            resolved -> {
+              if (!(resolved instanceof TailResolver.Closed closed)) {
+                onHosted.run();
+                return;
+              }
+              var takeover =
+                  new Takeover(host, host.urgentStore(), getKey(), head, closed.heirLog());
+              takeover.fetchTail(
+                  chain(
+                      callback.andThen(_ -> takeover.close()),
+                      _ ->
+                          takeover.prepareHead(
+                              host.config().history().inlineBytes(),
+                              withTail -> {
+                                takeover.close();
+                                readStates(withTail);
+                              })));
+            });
+  }
+
+  /** Holds one state at a time. {@code base} is the next revision of the head, without an owner. */
+  private void readStates(Head base) {
+    var history = new History(getKey(), base.manifest());
+    var memory = new LoadMemory(host, id, MemoryPurpose.LOAD);
+    memory.buildStateAt(
+        history,
+        new HistoryPoint.AtSequence(base.getLastPosition().sequence()),
+        chain(
+            callback,
+            current -> {
+              memory.close();
+              if (current.getSystemValue(LifecycleMarks.DELETED) != null) {
+                refuseRestore("has deleted itself");
+              } else {
+                readTarget(
+                    base,
+                    history,
+                    new RestoreEdit.DroppedState(
+                        current.getSchemaVersion(), CopyMarks.hasPartialCopy(current)));
+              }
+            }));
+  }
+
+  private void readTarget(Head base, History history, RestoreEdit.DroppedState dropped) {
+    var memory = new LoadMemory(host, id, MemoryPurpose.LOAD);
+    Consumer<ObjectState> restore =
+        target -> {
+          var edit =
+              new RestoreEdit(target.snapshot(), host.factory().getTypeOptions(id.type()), dropped);
+          int version = edit.selectSchemaVersion(dropped.schemaVersion());
+          if (version > getLocalVersion()) {
+            memory.close();
+            refuseRestore(
+                "would have schema version %d at %s, and this node runs %d; choose a position before its migration"
+                    .formatted(version, target.getPosition(), getLocalVersion()));
+          } else {
+            uploadEdit(base, edit, memory::close);
+          }
+        };
+    memory.buildStateAt(history, point, chain(callback, restore));
+  }
+
+  private void uploadEdit(Head base, RestoreEdit edit, Runnable onUploaded) {
+    long nowMillis = host.scheduler().getWallMillis();
+    Head head = base.withNewEpoch(id, null, nowMillis);
+    host.scheduler()
+        .runInBackground(
+            () ->
+                edit.createRecords(
+                    StateSnapshot.createEmpty(base.getLastPosition()), head.epoch(), nowMillis),
+            records ->
+                new EditUploader(
+                        host.urgentStore(),
+                        host.config().history(),
+                        getKey(),
+                        status.stored().head().revision(),
+                        records)
+                    .uploadRecords(
+                        base.manifest(),
+                        (manifest, version) -> {
+                          onUploaded.run();
+                          Runnable write = () -> writeHead(head.withRestore(manifest, version));
+                          if (edit.needsWakeUp()) {
+                            host.factory().writeWakeUp(id, nowMillis, write);
+                          } else {
+                            write.run();
+                          }
+                        }));
+  }
+
+  private void writeHead(Head head) {
+    if (isExpired.getAsBoolean()) {
+      callback.accept(new Success<>(Optional.empty()));
+      return;
+    }
+    host.urgentStore()
+        .writeNewEpoch(
+            getKey(),
+            status.stored(),
+            head,
+            result -> {
+              if (result instanceof HistoryStore.Written(StoredHead _)) {
+                host.witnesses()
+                    .recordHead(
+                        getKey(),
+                        head,
+                        () -> callback.accept(new Success<>(Optional.of(head.getLastPosition()))));
+              } else {
+                callback.accept(new Success<>(Optional.empty()));
+              }
+            });
+  }
+
+  private void refuseRestore(String reason) {
+    callback.accept(new Failure<>(Cause.NOT_IN_HISTORY, "object " + id + " " + reason));
+  }
+
+  private int getLocalVersion() {
+    return host.factory().getSchemaVersions().getOrDefault(id.type(), 0);
+  }
+
+  private ObjectKey getKey() {
+    return ObjectKey.of(id);
+  }
+}

@@ -1,0 +1,119 @@
+package dev.tenure.simulation.actor;
+
+import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.api.ObjectContext;
+import dev.tenure.api.Position;
+import dev.tenure.core.object.actor.Application;
+import dev.tenure.core.object.lifecycle.ObjectCommand;
+import dev.tenure.core.object.model.ActorConfig;
+import dev.tenure.core.object.model.ObjectDefinition;
+import dev.tenure.core.storage.history.HistoryPoint;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** {@code restore} after the rollback of a deploy that has migrated the object. */
+class SchemaRollbackTest extends DamageFixture {
+  private final Position beforeMigration;
+  private final Position afterMigration;
+
+  private static final class MigratingObject extends ScriptedObject {
+    MigratingObject(ObjectContext context) {
+      super(context);
+    }
+
+    @Override
+    public void onMigrate(int fromVersion) {
+      runScript(ObjectFleet.toBytes("append migrations " + fromVersion), null);
+    }
+  }
+
+  SchemaRollbackTest() {
+    objects = new ObjectFleet(1, ActorConfig.createDefault(), createDefinition(1));
+    beforeMigration = objects.post(FIRST, "put a 1").position();
+    deployVersion(2, false);
+    afterMigration = objects.post(FIRST, "put b 2").position();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresAStateOfTheRunningVersion(boolean killsNodes) {
+    if (killsNodes) {
+      // An owner without a tail stays in the head after the drain of its log.
+      objects.runFor(Duration.ofMinutes(2));
+      deployVersion(2, false);
+      objects.get(FIRST, "get");
+    }
+    deployVersion(1, killsNodes);
+    assertThat(objects.readHead(FIRST).owner() != null).isEqualTo(killsNodes);
+    assertThat(objects.get(FIRST, "get").body()).contains("has schema version 2");
+
+    checkCommand(createRestore(beforeMigration));
+
+    assertThat(classifyHead().witness().lastPosition().sequence())
+        .isGreaterThan(afterMigration.sequence());
+    checkRepairedState("a=1");
+    assertThat(presentPosition(afterMigration)).isEqualTo(200);
+    assertThat(objects.post(FIRST, "put c 3").status()).isEqualTo(200);
+    deployVersion(2, false);
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1 c=3 migrations=1");
+  }
+
+  @Test
+  void refusesAStateOfTheLaterVersion() {
+    deployVersion(1, false);
+    String etag = getBucket().getEtag(HEAD_KEY);
+
+    checkFailure(createRestore(afterMigration), "choose a position before its migration");
+
+    assertThat(getBucket().getEtag(HEAD_KEY)).isEqualTo(etag);
+  }
+
+  @Test
+  void keepsTheLaterStateInTheHistory() {
+    deployVersion(1, false);
+    checkCommand(createRestore(beforeMigration));
+    deployVersion(2, false);
+
+    checkCommand(createRestore(afterMigration));
+
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1 b=2 migrations=1");
+  }
+
+  @Test
+  void neverRunsARestoredLaterStateOnTheOldCode() {
+    deployVersion(1, false);
+    checkCommand(createRestore(beforeMigration));
+
+    checkCommand(createRestore(afterMigration));
+
+    assertThat(objects.get(FIRST, "get").body()).contains("has schema version 2");
+  }
+
+  private static ObjectCommand createRestore(Position position) {
+    return new ObjectCommand.Restore(new HistoryPoint.AtPosition(position));
+  }
+
+  private static ObjectDefinition createDefinition(int schemaVersion) {
+    return new ObjectDefinition("test", schemaVersion, MigratingObject::new, null, null);
+  }
+
+  private void deployVersion(int schemaVersion, boolean killsNodes) {
+    objects.fleet.setApplicationFactory(_ -> Application.of(createDefinition(schemaVersion)));
+    for (SimulatedNode node : objects.fleet.getNodes()) {
+      if (killsNodes) {
+        node.kill();
+      } else {
+        node.shutDown(() -> {});
+      }
+    }
+    objects.waitUntil("all nodes have stopped", () -> objects.fleet.getRunningNodes().isEmpty());
+    objects.fleet.getNodes().forEach(SimulatedNode::start);
+    objects.fleet.runUntilSettled(Duration.ofMinutes(5));
+    objects.runFor(Duration.ofSeconds(30));
+  }
+}
