@@ -30,3 +30,21 @@ One writer made syncs of 1 MiB through ten files of 32 MiB, on a busy machine, i
 ## Choice
 
 The early end. It was not timed in a cluster. A disk that is full may then fail a write instead of an allocation, which the journal treats like any failed write.
+
+## No fill while syncs are large
+
+The early end still wrote 158 to 316 MB/s of zeros at saturation. Three concurrent `dd` processes with synced writes of 1 MiB each wrote 610 MB/s into new files
+and 780 MB/s into written ones, so a fill and an overwrite together give 340. A new file therefore gets no fill while the syncs average 128 KiB or more.
+That threshold was not tuned. At 75,000 `whiteboard` writes/s a sync has about 25 KB.
+
+`simple-saturation`, 15 s after 12 s, two alternating pairs during which the CPUs waited 96 s for the host:
+
+| | Writes/s | Confirm p99, ms | p99.9 | Slowest |
+|---|---|---|---|---|
+| Early end | 600,000; 676,000 | 237; 153 | 577; 291 | 978; 598 |
+| No fill | 673,000; 706,000 | 142; 141 | 195; 211 | 280; 246 |
+
+Both pairs are better, but the difference in throughput is within this host's noise, and the second build also had huge pages for a heap of its initial size, which [was dropped](write-budget.md).
+After a burst, the small syncs of the next file or two update metadata.
+
+**Wrong guess.** I took the disk for the limit of saturation. With journals on tmpfs a quiet host gave 828,000 writes/s, and on the disk 856,000 with other compiler options.

@@ -41,6 +41,11 @@ public final class FileDisk implements Disk, AutoCloseable {
   private static final int READ_THREAD_COUNT = 4;
   private static final int MAX_PENDING_CLOSES = 32;
 
+  /** From this mean on, new files get no zero fill. See journal/decisions/journal-zero-fill.md. */
+  private static final int MIN_LARGE_SYNC_BYTES = 128 << 10;
+
+  private static final int SYNC_SMOOTHING_FACTOR = 64;
+
   private final Path directory;
   private final SyncMode syncMode;
   private final Executor loop;
@@ -51,6 +56,9 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final ThreadPoolExecutor readThreads;
   private final AtomicInteger pendingCloseCount = new AtomicInteger();
   private final AtomicLong syncedByteTotal = new AtomicLong();
+
+  /** A moving average, which only the loop uses. */
+  private int meanSyncBytes;
 
   private @Nullable OriginMarker copiedMarker;
 
@@ -192,7 +200,8 @@ public final class FileDisk implements Disk, AutoCloseable {
   public void allocateFile(String name, int size, Consumer<Result<Done>> callback) {
     Path path = directory.resolve(name);
     // The journal asks for a file when it starts the previous one, and waits when that is full.
-    long urgentByteTotal = syncedByteTotal.get() + size / 2;
+    long urgentByteTotal =
+        syncedByteTotal.get() + (meanSyncBytes < MIN_LARGE_SYNC_BYTES ? size / 2 : 0);
     submitAction(
         allocationThread,
         () -> {
@@ -223,6 +232,7 @@ public final class FileDisk implements Disk, AutoCloseable {
               .formatted(offset, length, content.length));
     }
     syncedByteTotal.addAndGet(length);
+    meanSyncBytes += (length - meanSyncBytes) / SYNC_SMOOTHING_FACTOR;
     submitAction(
         orderedThread,
         () -> {

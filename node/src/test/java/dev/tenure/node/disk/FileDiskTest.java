@@ -66,6 +66,21 @@ class FileDiskTest {
     }
   }
 
+  @Test
+  void skipsTheZeroFillAfterLargeSyncs() throws IOException {
+    var content = new byte[4 << 20];
+    try (FileDisk disk = openDisk(SyncMode.BUFFERED)) {
+      runAction(done -> disk.allocateFile("a", content.length, done));
+      for (int count = 0; count < 4; count++) {
+        runAction(done -> disk.writeAndSync("a", 0, content, content.length, done));
+      }
+      runAction(done -> disk.allocateFile("b", content.length, done));
+
+      assertThat(readFile(disk, "b")).isEqualTo(content);
+      assertThat(readAllocatedBytes("b")).isLessThan(content.length / 2);
+    }
+  }
+
   @ParameterizedTest
   @EnumSource(SyncMode.class)
   void writesIntoTheNewFileAfterANameIsReused(SyncMode mode) throws IOException {
@@ -114,6 +129,13 @@ class FileDiskTest {
 
   private FileDisk openDisk(SyncMode mode) throws IOException {
     return new FileDisk(directory, mode, Runnable::run, _ -> {});
+  }
+
+  private long readAllocatedBytes(String name) throws IOException {
+    Process du = new ProcessBuilder("du", "-k", directory.resolve(name).toString()).start();
+    try (var output = du.inputReader()) {
+      return Long.parseLong(output.readLine().split("\\s", 2)[0]) << 10;
+    }
   }
 
   private static byte[] readFile(Disk disk, String name) {
