@@ -49,6 +49,7 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 - [epoll or io_uring](decisions/socket-transport.md)
 - [Writing client sockets](decisions/socket-writes.md)
 - [The Java code around a send](decisions/send-path.md)
+- [The budget of a write, and what did not lower it](decisions/write-budget.md)
 - [One output stage that pulls](decisions/output-stage.md)
 - [Pacing frames and cursors by CPU utilization](decisions/frame-pacing.md)
 - [Feeds and relays](decisions/feeds-and-relays.md)
