@@ -60,7 +60,15 @@ They had 2 shards each, 92 peer connections when idle, and up to 358 under load.
 | A restart of all | All 30 logs were closed and drained. It fell into the generator's set-up, which gave up, so no write was checked. |
 | A rolling restart by zones | 308 s, and 46 listings of `members/` a node. The load covered the first 160 s: no violation or failed write, and 43 disconnects. |
 
-The restart started 361 recoveries for its 30 logs. A node that stands by starts its own after 3 to 6 s, and on starved machines the first takes longer. That was not changed.
+The restart started 361 recoveries for its 30 logs. A node that stands by starts its own after 3 to 6 s, and on starved machines the first takes longer.
+After a power loss of 60 machines it was 2,773 recoveries for 65 logs, 2,518 reads of a whole log from its segments, and 280,000 deletions of segments. The drain and the deletion have such standbys too.
+
+The delays of nodes without a copy now spread over one delay for each four members, and at most 20. The first of many standbys starts nearly as early as before. The price is paid if only a few
+nodes watch a log and no holder of a copy acts: with 60 nodes, a recovery then starts after up to 48 s, and a drain after up to 15 minutes.
+
+Not changed, and not told apart from the repeated drains: a node that has one timeout of 2 s from each server of a log's tails reads that whole log from the bucket.
+
+The simulation of 600 nodes ran out of its 8 GiB of heap in the restart of all nodes, after about 35 minutes. Its cause was not traced.
 
 ## What still grows
 

@@ -2,9 +2,12 @@ package dev.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.api.ObjectId;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.workload.Ledger;
 import dev.tenure.simulation.workload.SocketClient;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -48,6 +51,25 @@ class MassRestartScenarioTest {
     cluster.waitUntil("the node is ready", added::isReady);
 
     assertThat(added.getTraffic().getBucketRequestCounts().get("GET members")).isLessThan(4);
+  }
+
+  @Test
+  void startsFewRecoveriesOfALogThatWaitsForItsDisks() {
+    var cluster = SimulatedCluster.startNodes(24, 1);
+    ObjectId objectId = Ledger.getObjectId(0);
+    SimulatedNode owner = cluster.activateObject(objectId);
+    var stopped = new ArrayList<>(cluster.getFollowers(owner));
+    stopped.add(owner);
+    for (SimulatedNode node : cluster.getNodes()) {
+      cluster.connectSocket(objectId).getClient().setNodeFilter(node::equals);
+    }
+    cluster.runFor(Duration.ofSeconds(1));
+
+    stopped.forEach(SimulatedNode::kill);
+    cluster.waitUntil("the leases are revoked", () -> cluster.getEventCount("lease_revoked") == 3);
+    cluster.runFor(Duration.ofSeconds(8));
+
+    assertThat(cluster.getEventCount("recovery_started")).isBetween(3L, 16L);
   }
 
   private static void waitUntilAttached(SimulatedCluster cluster, List<SocketClient> sockets) {

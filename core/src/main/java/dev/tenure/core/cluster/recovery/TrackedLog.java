@@ -25,6 +25,11 @@ import org.jspecify.annotations.Nullable;
 final class TrackedLog {
   private static final long URGENT_POLL_NANOS = 2 * ClusterContext.TICK_NANOS;
 
+  /** The members whose standby delays fall into one delay's length. */
+  private static final int MEMBERS_PER_STANDBY_DELAY = 4;
+
+  private static final int MAX_STANDBY_SPREAD = 20;
+
   private enum Step {
     PENDING,
     RUNNING,
@@ -39,8 +44,8 @@ final class TrackedLog {
   private final LogConsumer consumer;
   private final List<Consumer<Cluster.Resolution>> waiters = new ArrayList<>();
 
-  /** Between 1 and 2. It spreads the nodes that stand by. */
-  private final double delayFactor;
+  /** Between 0 and 1: this node's position among those that stand by. */
+  private final double standbyFraction;
 
   private @Nullable Revoker revoker;
   private @Nullable LogRecovery recovery;
@@ -62,7 +67,7 @@ final class TrackedLog {
     this.tails = tails;
     this.heirs = heirs;
     this.consumer = consumer;
-    this.delayFactor = 1 + cluster.random().nextDouble();
+    this.standbyFraction = cluster.random().nextDouble();
     this.trackedUntilNanos = cluster.getNowNanos();
   }
 
@@ -253,7 +258,16 @@ final class TrackedLog {
   private boolean isTurnDue(Observation known, long firstDelayNanos, long standbyDelayNanos) {
     boolean isFirst = known.getLease().writerId().equals(cluster.localPeer().processId());
     return cluster.getNowNanos() - known.firstSeenNanos()
-        >= (isFirst ? firstDelayNanos : (long) (standbyDelayNanos * delayFactor));
+        >= (isFirst ? firstDelayNanos : (long) (standbyDelayNanos * getDelayFactor()));
+  }
+
+  /**
+   * Any member may stand by. If a slow bucket makes a step outlast the delay, all would repeat it,
+   * and slow the bucket further. So the delays of those without a copy spread with the fleet.
+   */
+  private double getDelayFactor() {
+    int spread = context.membership().getActiveMembers().size() / MEMBERS_PER_STANDBY_DELAY;
+    return 1 + standbyFraction * (hasCopy() ? 1 : Math.clamp(spread, 1, MAX_STANDBY_SPREAD));
   }
 
   private boolean hasCopy() {
