@@ -93,3 +93,11 @@ The stall held a GET of the witness, and the sender's write of it often made the
 | With it | 118 to 144 | 196 to 392 |
 | The sender writes its witness 300 ms later | 118 to 132 | 226 to 328 |
 | And the target reads it before the stop | 88 to 98 | 124 to 230 |
+
+## The bill of 0.3.0
+
+The bill of 0.1.0 was $6,720 a month at constant peak. It had no witnesses, and counted only the bucket. With 7 PUTs and LISTs for 1,000 writes, the bucket costs $13,600, and replication between zones adds $5,400.
+
+No benchmark reports the clients' bytes, so nftables counters on the client ports measured them once, on `tenure dev` under `tenure bench --profile whiteboard --rate 2500`. In 60.5 s, 151,148 writes took
+301 MB to the clients and 91 MB from them, with headers, cursors and openings: 1,992 and 605 bytes a write. The CPUs were busy, which lengthens frames, so an idle machine sends somewhat more headers.
+At list prices that traffic costs more than the machines, the bucket and replication together.
