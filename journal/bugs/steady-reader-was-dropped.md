@@ -12,3 +12,9 @@
 The stress test was wrong too. A client's kernel opens its window only after most of its default buffer of 128 KiB is read, so no node can tell such a reader
 from a stalled one. With the fix, those of 20 KB/s were still dropped, and with a buffer of 16 KiB none was, down to 8 KB/s. The test's steady readers now have
 that buffer. Their sizes, rates and check are unchanged, and the node holds their responses longer.
+
+## The readers were not steady
+
+Seed 22 then failed in its third round again, in four of four runs on shared CPUs. The first guess, the timeout of 1 s, was wrong. A build that logged
+its drops showed the rule of 5 s, with nothing sent by the kernel in that time. The 34 readers that were cut off had each slept for 2.3 to 8.9 s in place of 0.1 s:
+they were virtual threads, and shared their carriers with the TLS work of over 1,000 other clients. On platform threads, with the same check, 99 of 99 downloads were complete.

@@ -149,6 +149,8 @@ final class Crowd implements AutoCloseable {
   void runUntil(long endNanos) {
     StoreUser.runConcurrently(
         clientCount,
+        // A virtual thread can wait seconds for a carrier, and a steady reader must not pause.
+        behaviour == Behaviour.SLOW_DOWNLOADS ? Thread.ofPlatform() : Thread.ofVirtual(),
         index -> {
           boolean isStalled = false;
           while (!isStalled && System.nanoTime() - endNanos < 0) {

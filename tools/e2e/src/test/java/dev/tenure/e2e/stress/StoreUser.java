@@ -185,7 +185,11 @@ final class StoreUser {
   }
 
   static void runConcurrently(int count, IntConsumer task) {
-    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+    runConcurrently(count, Thread.ofVirtual(), task);
+  }
+
+  static void runConcurrently(int count, Thread.Builder threads, IntConsumer task) {
+    try (var executor = Executors.newThreadPerTaskExecutor(threads.factory())) {
       IntStream.range(0, count)
           .mapToObj(index -> CompletableFuture.runAsync(() -> task.accept(index), executor))
           .toList()
