@@ -52,6 +52,7 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 - [The budget of a write, and what did not lower it](decisions/write-budget.md)
 - [One output stage that pulls](decisions/output-stage.md)
 - [Pacing frames and cursors by CPU utilization](decisions/frame-pacing.md)
+- [Longer loop intervals at saturation, and what bounds the tail](decisions/pacing-at-saturation.md)
 - [Feeds and relays](decisions/feeds-and-relays.md)
 - [Forwarding between a gateway and an owner](decisions/forwarding-links.md)
 - [Starting and resuming a subscription](decisions/subscriptions.md)

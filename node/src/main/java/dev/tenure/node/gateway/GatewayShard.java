@@ -40,6 +40,7 @@ final class GatewayShard {
 
   /** Any thread may call it, after {@link #setRouter}. */
   void reportCpuUtilization(double utilization) {
+    loop.setCpuUtilization(utilization);
     loop.execute(() -> getRouter().setCpuUtilization(utilization));
   }
 

@@ -358,8 +358,12 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
 
   /** Paces this loop, which is alone in its pool, as the log of {@code shard}'s pool. */
   void paceAsLogOf(CoreLoop shard) {
-    iterations.setPacingInterval(
-        () -> IterationPacer.computeLogIntervalNanos(shard.iterations.getPoolThreadCount()));
+    iterations.paceAsLogOf(shard.iterations);
+  }
+
+  /** Sets the busy share of the node's CPUs, from 0 to 1, for pacing. Any thread may call it. */
+  public void setCpuUtilization(double utilization) {
+    iterations.setCpuUtilization(utilization);
   }
 
   /** Any thread may call it. */

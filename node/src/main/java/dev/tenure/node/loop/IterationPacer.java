@@ -22,7 +22,15 @@ final class IterationPacer {
   private static final long MAX_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(600);
 
   private static final long LOG_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
-  private static final int MIN_SHARD_THREADS_FOR_LOG_PACING = 4;
+
+  /** With this many shard threads, a node is busy itself, whatever else runs on its CPUs. */
+  private static final int BUSY_SHARD_THREAD_COUNT = 4;
+
+  /** Between these CPU utilizations, a busy node's intervals grow to this multiple. */
+  private static final double MAX_INTERVAL_FACTOR = 3.3;
+
+  private static final double GROWTH_START_UTILIZATION = 0.75;
+  private static final double GROWTH_END_UTILIZATION = 0.85;
 
   private static final int SMOOTHING_FACTOR = 32;
 
@@ -43,15 +51,32 @@ final class IterationPacer {
         : 0;
   }
 
-  static long computePoolIntervalNanos(int poolThreadCount) {
-    return Math.clamp(poolThreadCount * POOL_INTERVAL_NANOS, INTERVAL_NANOS, MAX_INTERVAL_NANOS);
+  static long computePoolIntervalNanos(int poolThreadCount, double cpuUtilization) {
+    long nanos =
+        Math.clamp(poolThreadCount * POOL_INTERVAL_NANOS, INTERVAL_NANOS, MAX_INTERVAL_NANOS);
+    return poolThreadCount >= BUSY_SHARD_THREAD_COUNT
+        ? scaleInterval(nanos, cpuUtilization)
+        : nanos;
   }
 
   /**
    * A commit is four events of the log's loop, and each could wait for a sleep. That costs less
    * than the wake-ups only on a busy node; see journal/decisions/cpu-placement.md.
    */
-  static long computeLogIntervalNanos(int shardThreadCount) {
-    return shardThreadCount >= MIN_SHARD_THREADS_FOR_LOG_PACING ? LOG_INTERVAL_NANOS : 0;
+  static long computeLogIntervalNanos(int shardThreadCount, double cpuUtilization) {
+    return shardThreadCount >= BUSY_SHARD_THREAD_COUNT
+        ? scaleInterval(LOG_INTERVAL_NANOS, cpuUtilization)
+        : 0;
+  }
+
+  /**
+   * Near saturation a thread waits for a CPU after each wake-up, so fewer and longer iterations
+   * lower the delay. See journal/decisions/pacing-at-saturation.md.
+   */
+  private static long scaleInterval(long nanos, double cpuUtilization) {
+    double share =
+        (cpuUtilization - GROWTH_START_UTILIZATION)
+            / (GROWTH_END_UTILIZATION - GROWTH_START_UTILIZATION);
+    return Math.round((double) nanos * (1 + (MAX_INTERVAL_FACTOR - 1) * Math.clamp(share, 0, 1)));
   }
 }

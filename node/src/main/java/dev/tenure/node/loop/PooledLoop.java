@@ -26,8 +26,9 @@ abstract class PooledLoop {
   private volatile @Nullable LoopWorker worker;
   private volatile long busyNanosTotal;
   private volatile long cpuNanosTotal;
+  private volatile double cpuUtilization;
   private volatile LongSupplier pacingInterval =
-      () -> IterationPacer.computePoolIntervalNanos(getPoolThreadCount());
+      () -> IterationPacer.computePoolIntervalNanos(getPoolThreadCount(), cpuUtilization);
 
   /** Returns the descriptor that is readable while a socket has input, or -1 if there is none. */
   abstract int getPollDescriptor();
@@ -41,11 +42,18 @@ abstract class PooledLoop {
     return pacingInterval.getAsLong();
   }
 
-  final void setPacingInterval(LongSupplier intervalNanos) {
-    pacingInterval = intervalNanos;
+  final void paceAsLogOf(PooledLoop shard) {
+    pacingInterval =
+        () ->
+            IterationPacer.computeLogIntervalNanos(
+                shard.getPoolThreadCount(), shard.cpuUtilization);
   }
 
-  final int getPoolThreadCount() {
+  final void setCpuUtilization(double utilization) {
+    cpuUtilization = utilization;
+  }
+
+  private int getPoolThreadCount() {
     LoopWorker current = worker;
     return current == null ? 0 : current.getPoolThreadCount();
   }
