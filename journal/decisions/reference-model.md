@@ -121,7 +121,8 @@ delivery that has made no progress for 10 s. The records are in the bucket by th
 | Seeds 100,001 to 102,000 | 2 |
 | Seeds 200,001 to 202,500, with the fixes of `repair` and `collect` | 1 |
 | 1,500 seeds of a variant that always has backups, recoveries, salvage, lost disks and lost heads, and seven times the alarms | 5 |
-| 800 seeds of a longer variant with only backups, recoveries, restores, salvage and lost disks | 2 |
+| 799 seeds of a longer variant with only backups, recoveries, restores, salvage and lost disks. One more was ended, because the model's `isErased` is exponential in the recoveries. | 2 |
+| Seeds 500,001 to 501,200, with all fixes but the last | 1 |
 
 | Cause | Whose | Fix |
 |---|---|---|
@@ -132,6 +133,7 @@ delivery that has made no progress for 10 s. The records are in the bucket by th
 | `salvage --apply` repeated a restore that a damaged object had lost. | Model | It may undo what that restore undid. |
 | A head was rolled back whose witness was deferred to a log that had lost all its disks. The loss was declared. | Model | No evidence remains, so that fault is not injected. |
 | A backup that overlapped a deletion and a recovery had the earlier objects. | Model | Only a later cut must show the recovery's pending work. |
+| A tombstone was rolled back before its witness. A claim of the earlier head succeeded, the witness refused it, and the erasure deleted its chunk. | `BucketInvariant` | A head protects no blob once the witness has a later deletion. |
 
 **The alarm run that came back.** An earlier run's report was that a recovery from a backup had brought back a salvaged alarm run. Its seed is lost, and none of these seeds repeated it.
 A script gives that symptom without a fault of the product. A backup holds a write that is still kept, the write is applied, and the object is deleted and recovered.

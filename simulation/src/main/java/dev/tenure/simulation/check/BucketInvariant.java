@@ -74,9 +74,14 @@ public final class BucketInvariant implements BucketStore.Observer {
     ObjectKey objectKey = ObjectKey.parse(key.split("/", -1)[1]);
     // If the bucket has lost this head, an operator may still put it back.
     byte[] headBody = observedBodies.get(HistoryKeys.getHeadKey(objectKey));
-    if (body == null
-        && headBody != null
-        && inspector.listBlobs(objectKey, Head.decode(objectKey, headBody)).contains(key)) {
+    if (body != null || headBody == null) {
+      return;
+    }
+    Head head = Head.decode(objectKey, headBody);
+    // The claim of a head whose tombstone was rolled back never starts, if the witness has that.
+    if (inspector.listBlobs(objectKey, head).contains(key)
+        && inspector.readWitness(objectKey).erasureLimit().deletedEpoch()
+            <= head.erasureLimit().deletedEpoch()) {
       throw new Violation("P5", "%s was deleted, although the latest head reaches it", key);
     }
   }
