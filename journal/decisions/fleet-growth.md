@@ -43,6 +43,9 @@ and refuse connections 3.8. The generator took 21 s, since each socket tries thr
 
 After the changes, six nodes with 440 boards each took 38 s on five such cores. That run measures starvation, and shows no gain.
 
+`bin/benchmark mass-restart`, with 9 nodes and 40,000 boards on 32 cores, did not end within 240 s, before or after the changes. The second run lost 909 s of CPU to its host. It prints nothing before
+a trial ends, so the phase is not known.
+
 Not built:
 
 - **A longer backoff for clients without a waiting call.** It would halve the attempts in a short restart, and delay viewers by seconds.
