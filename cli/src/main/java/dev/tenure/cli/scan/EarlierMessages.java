@@ -8,7 +8,7 @@ import dev.tenure.cli.scan.CutContent.Dependency;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
 import dev.tenure.core.storage.history.Mark;
-import dev.tenure.core.storage.history.SalvageStore;
+import dev.tenure.core.storage.history.Positions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -33,7 +33,7 @@ import java.util.stream.Stream;
  */
 final class EarlierMessages {
   private static final BinaryOperator<MessageEvent> SELECT_HIGHEST =
-      BinaryOperator.maxBy(Comparator.comparing(MessageEvent::order, SalvageStore.WRITE_ORDER));
+      BinaryOperator.maxBy(Comparator.comparing(MessageEvent::order, Positions.WRITE_ORDER));
 
   /** A record of {@code dependent}, possibly a purged one, needs {@code cause}. */
   record HighestCause(ObjectKey dependent, MessageEvent cause) {}

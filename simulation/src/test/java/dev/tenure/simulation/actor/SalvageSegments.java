@@ -10,6 +10,7 @@ import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.object.salvage.PositionRange;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryReader;
+import dev.tenure.core.storage.history.Positions;
 import dev.tenure.core.storage.history.SalvageBlob;
 import dev.tenure.core.storage.history.SalvageMarks;
 import dev.tenure.core.storage.history.SalvageStore;
@@ -42,7 +43,7 @@ final class SalvageSegments {
     return bucket.listKeys(SalvageBlob.PREFIX + objectKey).stream()
         .flatMap(key -> SalvageBlob.decodeRecords(key, bucket.getBody(key)).get(objectKey).stream())
         .map(WriteRecord::peekPosition)
-        .sorted(SalvageStore.WRITE_ORDER)
+        .sorted(Positions.WRITE_ORDER)
         .toList();
   }
 

@@ -2,7 +2,7 @@ package dev.tenure.core.object.salvage;
 
 import dev.tenure.api.Position;
 import dev.tenure.core.storage.history.LifecycleMarks;
-import dev.tenure.core.storage.history.SalvageStore;
+import dev.tenure.core.storage.history.Positions;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.WriteRecord;
 import java.util.HashMap;
@@ -78,7 +78,7 @@ final class KeyConflicts {
   }
 
   private static boolean isLater(Position position, Position other) {
-    return SalvageStore.WRITE_ORDER.compare(position, other) > 0;
+    return Positions.WRITE_ORDER.compare(position, other) > 0;
   }
 
   private static Optional<String> findOverwrittenKey(Operation operation) {

@@ -7,8 +7,8 @@ import dev.tenure.core.storage.history.ImportedEpochs;
 import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.history.LostWrites;
 import dev.tenure.core.storage.history.Pins;
+import dev.tenure.core.storage.history.Positions;
 import dev.tenure.core.storage.history.SalvageOrigin;
-import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.StateView;
 import dev.tenure.core.storage.state.WriteRecord;
@@ -39,7 +39,7 @@ public final class NewerChanges {
   /** The position of the first lost purge of earlier writes, or null. */
   private final @Nullable Position firstPurge;
 
-  private final TreeMap<Position, Long> sequencesByOrigin = new TreeMap<>(SalvageStore.WRITE_ORDER);
+  private final TreeMap<Position, Long> sequencesByOrigin = new TreeMap<>(Positions.WRITE_ORDER);
   private long firstNewerKeyWriteSequence = Long.MAX_VALUE;
 
   private final LostWrites lostWrites;
@@ -122,7 +122,7 @@ public final class NewerChanges {
     ImportedEpochs.find(record).ifPresent(found -> exportsByImportEpoch.put(epoch, found.last()));
     Position position =
         exportsByImportEpoch.getOrDefault(epoch, SalvageOrigin.getOriginalPosition(record));
-    BinaryOperator<Position> selectNewer = BinaryOperator.maxBy(SalvageStore.WRITE_ORDER);
+    BinaryOperator<Position> selectNewer = BinaryOperator.maxBy(Positions.WRITE_ORDER);
     boolean isFiring = findFiredAlarm(record) != null;
     for (Operation operation : record.operations()) {
 
@@ -151,7 +151,7 @@ public final class NewerChanges {
     hasKeyWrite |= origins.stream().noneMatch(origin -> lostEpochs.contains(origin.epoch()));
     if (firstPurge != null
         && origins.isEmpty()
-        && SalvageStore.WRITE_ORDER.compare(position, firstPurge) > 0) {
+        && Positions.WRITE_ORDER.compare(position, firstPurge) > 0) {
       firstNewerKeyWriteSequence = Math.min(firstNewerKeyWriteSequence, sequence);
     }
   }
@@ -259,7 +259,7 @@ public final class NewerChanges {
 
   private static boolean isNewer(@Nullable Position change, WriteRecord record) {
     return change != null
-        && SalvageStore.WRITE_ORDER.compare(change, SalvageOrigin.getOriginalPosition(record)) > 0;
+        && Positions.WRITE_ORDER.compare(change, SalvageOrigin.getOriginalPosition(record)) > 0;
   }
 
   /** Returns the name of the alarm whose run wrote {@code record}, or null. */

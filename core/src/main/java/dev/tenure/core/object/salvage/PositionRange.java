@@ -1,7 +1,7 @@
 package dev.tenure.core.object.salvage;
 
 import dev.tenure.api.Position;
-import dev.tenure.core.storage.history.SalvageStore;
+import dev.tenure.core.storage.history.Positions;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import java.util.List;
@@ -14,7 +14,7 @@ public record PositionRange(Position first, Position last) {
   /** Parses {@code POSITION} or {@code FIRST-LAST}, or throws {@link IllegalArgumentException}. */
   public static PositionRange parse(String text) {
     List<Position> ends = Stream.of(text.split(SEPARATOR, 2)).map(Position::parse).toList();
-    if (SalvageStore.WRITE_ORDER.compare(ends.getFirst(), ends.getLast()) > 0) {
+    if (Positions.WRITE_ORDER.compare(ends.getFirst(), ends.getLast()) > 0) {
       throw new IllegalArgumentException("expected FIRST-LAST in ascending order, got: " + text);
     }
     return new PositionRange(ends.getFirst(), ends.getLast());
@@ -34,8 +34,8 @@ public record PositionRange(Position first, Position last) {
   }
 
   public boolean containsPosition(Position position) {
-    return SalvageStore.WRITE_ORDER.compare(first, position) <= 0
-        && SalvageStore.WRITE_ORDER.compare(position, last) <= 0;
+    return Positions.WRITE_ORDER.compare(first, position) <= 0
+        && Positions.WRITE_ORDER.compare(position, last) <= 0;
   }
 
   @Override

@@ -10,7 +10,7 @@ import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.ownership.HostContext;
 import dev.tenure.core.storage.history.HistoryResult;
-import dev.tenure.core.storage.history.SalvageStore;
+import dev.tenure.core.storage.history.Positions;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.WriteRecord;
 import java.util.HashSet;
@@ -75,7 +75,7 @@ public final class SalvageLoad {
   private final HostContext<?> host;
   private final ObjectId id;
   private final List<PositionRange> selection;
-  private final TreeMap<Position, WriteRecord> writes = new TreeMap<>(SalvageStore.WRITE_ORDER);
+  private final TreeMap<Position, WriteRecord> writes = new TreeMap<>(Positions.WRITE_ORDER);
   private final Set<String> countedKeys = new HashSet<>();
   private Reservation reservation;
   private long requiredBytes;

@@ -45,8 +45,8 @@ final class HistoryRemains {
     }
 
     private boolean contains(WriteRecord record) {
-      return SalvageStore.WRITE_ORDER.compare(first, record.position()) <= 0
-          && SalvageStore.WRITE_ORDER.compare(record.position(), last) <= 0;
+      return Positions.WRITE_ORDER.compare(first, record.position()) <= 0
+          && Positions.WRITE_ORDER.compare(record.position(), last) <= 0;
     }
   }
 
@@ -103,7 +103,7 @@ final class HistoryRemains {
         ranges.stream()
             .filter(
                 range ->
-                    !range.isSalvaged() && SalvageStore.WRITE_ORDER.compare(range.last(), end) > 0)
+                    !range.isSalvaged() && Positions.WRITE_ORDER.compare(range.last(), end) > 0)
             .filter(range -> range.wholeSequence() > 0 && range.last().epoch() > getBaseEpoch())
             .toList();
     Parallel.<Range, Boolean>map(
@@ -120,7 +120,7 @@ final class HistoryRemains {
                                 records.stream()
                                     .filter(
                                         record ->
-                                            SalvageStore.WRITE_ORDER.compare(record.position(), end)
+                                            Positions.WRITE_ORDER.compare(record.position(), end)
                                                 > 0)
                                     .map(WriteRecord::encode)
                                     .toList(),

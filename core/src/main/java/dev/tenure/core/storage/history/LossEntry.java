@@ -17,7 +17,7 @@ public record LossEntry(IncarnationId incarnation, long epoch, Position survivin
    */
   boolean covers(Position position) {
     return position.epoch() <= epoch
-        && SalvageStore.WRITE_ORDER.compare(position, survivingPosition) > 0;
+        && Positions.WRITE_ORDER.compare(position, survivingPosition) > 0;
   }
 
   void write(ByteWriter writer) {

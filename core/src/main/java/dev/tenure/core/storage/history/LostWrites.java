@@ -101,7 +101,7 @@ public record LostWrites(List<WriteRecord> records, Map<Long, Fork> forksByEpoch
     long importedSequence = surviving.sequence() == 0 ? findImportedSequence(manifest, epoch) : 0;
     for (WriteRecord record : salvaged) {
       Position position = record.position();
-      if (SalvageStore.WRITE_ORDER.compare(position, surviving) > 0) {
+      if (Positions.WRITE_ORDER.compare(position, surviving) > 0) {
         records.add(record);
         forksByEpoch.putIfAbsent(
             position.epoch(), new Fork(surviving, position.sequence(), importedSequence));
@@ -128,7 +128,7 @@ public record LostWrites(List<WriteRecord> records, Map<Long, Fork> forksByEpoch
                     .filter(
                         loss -> loss.covers(end) || loss.survivingPosition().epoch() == end.epoch())
                     .map(LossEntry::survivingPosition))
-            .max(SalvageStore.WRITE_ORDER)
+            .max(Positions.WRITE_ORDER)
             .orElse(Position.START);
     reader.findSurvivingPosition(
         history,

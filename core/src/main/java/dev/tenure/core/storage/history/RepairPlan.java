@@ -1,6 +1,6 @@
 package dev.tenure.core.storage.history;
 
-import static dev.tenure.core.storage.history.SalvageStore.WRITE_ORDER;
+import static dev.tenure.core.storage.history.Positions.WRITE_ORDER;
 
 import dev.tenure.api.Position;
 import dev.tenure.core.storage.history.HistoryRemains.Range;

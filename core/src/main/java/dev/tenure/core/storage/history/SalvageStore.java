@@ -34,10 +34,6 @@ import java.util.function.Supplier;
  * whoever finds a listed key missing lists again. Thread: the event loop.
  */
 public final class SalvageStore {
-  /** Orders an object's writes, lost ones included, by when they were made. */
-  public static final Comparator<Position> WRITE_ORDER =
-      Comparator.comparingLong(Position::epoch).thenComparingLong(Position::sequence);
-
   /** The result for a key that was deleted, so that its listing is stale. */
   private static final HistoryResult<Boolean> CHANGED = new Success<>(true);
 
@@ -158,7 +154,7 @@ public final class SalvageStore {
   /** Reads the salvaged writes of one object, in position order and without repeats. */
   public void readObjectWrites(
       ObjectKey objectKey, Consumer<HistoryResult<List<WriteRecord>>> callback) {
-    var writes = new TreeSet<>(Comparator.comparing(WriteRecord::position, WRITE_ORDER));
+    var writes = new TreeSet<>(Comparator.comparing(WriteRecord::position, Positions.WRITE_ORDER));
     visitObjectRecords(
         objectKey,
         records -> records.stream().map(WriteRecord::decode).toList(),

@@ -131,6 +131,10 @@ final class FakeNode implements ObjectDirectory<FakeNode.Resident> {
     return isPaused;
   }
 
+  public boolean isBucketFailing() {
+    return false;
+  }
+
   @Override
   public Resident findResident(ObjectId objectId) {
     return equals(getRedirectTarget()) ? createFake(Resident.class, fleet.object) : null;
