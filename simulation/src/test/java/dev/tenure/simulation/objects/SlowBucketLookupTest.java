@@ -54,6 +54,25 @@ class SlowBucketLookupTest {
     assertThat(notes.getEventCount("activation_abandoned")).isGreaterThan(socketCount / 2);
   }
 
+  @Test
+  void completesActivationsWhileRequestsForOthersArriveFasterThanTheBucketAnswers() {
+    var notes = new NoteFleet(1);
+    delayBucket(notes, Duration.ofMillis(200));
+    int requestsPerSecond = 1000;
+    int requestCount = 0;
+
+    for (int second = 0; second < 30; second++) {
+      for (int index = 0; index < requestsPerSecond; index++) {
+        notes.submit(NoteFleet.getId(requestCount++), "PUT", "a", "1", null, _ -> {});
+      }
+      notes.fleet.runFor(Duration.ofSeconds(1));
+    }
+    notes.fleet.runFor(Duration.ofSeconds(20));
+
+    // If all reads queue in the bucket client, each claim waits behind them, and 900 complete.
+    assertThat(notes.getEventCount("object_claimed")).isGreaterThan(3000);
+  }
+
   private static void delayBucket(NoteFleet notes, Duration oneWayDelay) {
     for (SimulatedNode node : notes.fleet.getNodes()) {
       node.getBucketFaults().addedOneWayNanos = oneWayDelay.toNanos();

@@ -63,6 +63,11 @@ public final class Activation<R extends ResidentObject> {
   interface Placer<R> {
     boolean hasWaiters();
 
+    /**
+     * Whether the previous owner has transferred the object, which then starts without a request.
+     */
+    boolean isAdopted();
+
     /** Replaces this activation, which has cancelled itself, with a new one. */
     void restartActivation();
 
@@ -167,7 +172,7 @@ public final class Activation<R extends ResidentObject> {
 
   /** Clients that have left the queue retry on other nodes, each of which would read the head. */
   private void searchHeadIfNeeded() {
-    if (placer.hasWaiters() || ticket.isUrgent()) {
+    if (placer.hasWaiters() || placer.isAdopted()) {
       searchHead();
     } else {
       host.recordEvent("activation_abandoned");

@@ -5,16 +5,20 @@ import dev.tenure.core.port.Scheduler;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lets the activations that a write or a request waits for pass those that only idle sockets wait
  * for. After a failover the latter are the large majority.
  *
- * <p>An urgent activation never waits here. Any other waits while too many, of either kind, are at
- * the same step.
+ * <p>An activation waits while too many, of either kind, are at the same step. An urgent one does
+ * so only before its head's read, and only if that read would wait in the bucket client. Here it
+ * can still be abandoned, and does not delay the later requests of the activations that have
+ * started.
  *
  * <p>Thread: the event loop.
  */
@@ -27,10 +31,14 @@ final class ActivationQueue {
     final Set<Ticket> running = new HashSet<>();
     final LinkedHashMap<Ticket, Runnable> waiting = new LinkedHashMap<>();
 
+    /** The part of {@link #waiting} that starts first. */
+    final LinkedHashSet<Ticket> urgent = new LinkedHashSet<>();
+
     /** When the first of {@link #waiting} became the first. */
     long advanceNanos;
 
     void start(Ticket ticket) {
+      urgent.remove(ticket);
       Runnable action = waiting.remove(ticket);
       if (action != null) {
         running.add(ticket);
@@ -41,7 +49,20 @@ final class ActivationQueue {
       }
     }
 
+    void startUrgent() {
+      while (!urgent.isEmpty()
+          && (running.size() < maxRunningCount
+              || !equals(headReads)
+              || !isBucketBacklogged.getAsBoolean())) {
+        start(urgent.getFirst());
+      }
+    }
+
     void startWaiting() {
+      if (!urgent.isEmpty()) {
+        advanceNanos = scheduler.getMonotonicNanos();
+        startUrgent();
+      }
       while (running.size() < maxRunningCount && !waiting.isEmpty()) {
         advanceNanos = scheduler.getMonotonicNanos();
         start(waiting.firstEntry().getKey());
@@ -83,14 +104,11 @@ final class ActivationQueue {
           - (headReads.waiting.containsKey(this) ? headReads.advanceNanos : readStartNanos);
     }
 
-    boolean isUrgent() {
-      return isUrgent;
-    }
-
     void markUrgent() {
       isUrgent = true;
-      if (step != null) {
-        step.start(this);
+      if (step != null && step.waiting.containsKey(this)) {
+        step.urgent.add(this);
+        step.startUrgent();
       }
     }
 
@@ -102,6 +120,7 @@ final class ActivationQueue {
       step = null;
       left.running.remove(this);
       left.waiting.remove(this);
+      left.urgent.remove(this);
       if (left.isEmpty()) {
         takeovers.values().remove(left);
       } else if (!left.waiting.isEmpty()) {
@@ -115,7 +134,9 @@ final class ActivationQueue {
         next.advanceNanos = scheduler.getMonotonicNanos();
       }
       next.waiting.put(this, action);
-      if (isUrgent || next.running.size() + next.waiting.size() <= maxRunningCount) {
+      if (isUrgent) {
+        markUrgent();
+      } else if (next.running.size() + next.waiting.size() <= maxRunningCount) {
         next.start(this);
       }
     }
@@ -123,10 +144,12 @@ final class ActivationQueue {
 
   private final Scheduler scheduler;
   private final int maxRunningCount;
+  private final BooleanSupplier isBucketBacklogged;
   private final Step headReads;
   private final Map<IncarnationId, Step> takeovers = new HashMap<>();
 
-  ActivationQueue(Scheduler scheduler, int shardCount) {
+  ActivationQueue(Scheduler scheduler, int shardCount, BooleanSupplier isBucketBacklogged) {
+    this.isBucketBacklogged = isBucketBacklogged;
     this.scheduler = scheduler;
     this.headReads = new Step();
     this.maxRunningCount = Math.ceilDiv(MAX_RUNNING_COUNT, shardCount);

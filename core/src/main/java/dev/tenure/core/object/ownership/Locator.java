@@ -75,7 +75,10 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
     this.ownership = ownership;
     this.host = ownership.getHost();
     this.queue =
-        new ActivationQueue(host.scheduler(), host.cluster().getLocalPeer().getShardCount());
+        new ActivationQueue(
+            host.scheduler(),
+            host.cluster().getLocalPeer().getShardCount(),
+            host.urgentStore()::isBacklogged);
     this.schemaRefusals = new ExpiringMap<>(host.scheduler(), SchemaRefusal.LIFETIME);
     this.loggedSchemaRefusals = new ExpiringMap<>(host.scheduler(), Duration.ofSeconds(10));
     this.recentAnswers = new ExpiringMap<>(host.scheduler(), Duration.ofSeconds(1));
@@ -134,6 +137,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
     }
     recentAnswers.remove(objectId);
     lookup.hints = new Hints(FINAL_HOP, List.of(), false);
+    lookup.isAdopted = true;
     lookup.releaseResources();
     lookup.ticket.markUrgent();
     lookup.start(head);
@@ -222,6 +226,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
     private final long startNanos = host.scheduler().getMonotonicNanos();
     private Hints hints = Hints.NONE;
     private boolean hasNewSocket;
+    private boolean isAdopted;
     private LoadMemory memory;
     private @Nullable Activation<R> activation;
     private Cancellable searchTimer = Cancellable.NONE;
@@ -398,6 +403,11 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
     @Override
     public boolean hasWaiters() {
       return !waiters.isEmpty();
+    }
+
+    @Override
+    public boolean isAdopted() {
+      return isAdopted;
     }
 
     @Override

@@ -252,6 +252,11 @@ public final class HistoryStore {
     return bucket;
   }
 
+  /** Whether a new request would wait for the client's concurrency bound. */
+  public boolean isBacklogged() {
+    return bucket.getWaitingCount() > 0;
+  }
+
   public Scheduler getScheduler() {
     return scheduler;
   }
