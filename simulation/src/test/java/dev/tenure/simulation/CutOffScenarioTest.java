@@ -7,6 +7,7 @@ import dev.tenure.api.Principal;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.simulation.check.Command;
+import dev.tenure.simulation.fault.LastingFault;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketFaults;
 import dev.tenure.simulation.workload.Ledger;
@@ -62,6 +63,29 @@ class CutOffScenarioTest {
         .isInstanceOfSatisfying(
             InvocationResult.Failed.class,
             failed -> assertThat(failed.error().outcome()).isEqualTo(expected));
+  }
+
+  @Test
+  void zoneWithoutUplinkFailsTheRequestsThatItHasForwardedInside() {
+    var cluster = SimulatedCluster.startNodes(6, 1);
+    SimulatedNode owner = cluster.activateObject(OBJECT_ID);
+    SimulatedNode gateway =
+        cluster.getNodesExcept(owner).stream()
+            .filter(node -> node.getZone().equals(owner.getZone()))
+            .findFirst()
+            .orElseThrow();
+    cluster.read(OBJECT_ID, gateway);
+    LastingFault.ZONE_LOSES_UPLINK.start(cluster.getFleet(), owner);
+    var results = new ArrayList<InvocationResult.Final>();
+
+    gateway.submitRequest(OBJECT_ID, createRequest("POST", "first"), results::add);
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(results)
+        .singleElement()
+        .isInstanceOfSatisfying(
+            InvocationResult.Failed.class,
+            failed -> assertThat(failed.error().outcome()).isEqualTo(Outcome.UNKNOWN));
   }
 
   private static Invocation.Http createRequest(String method, String origin) {

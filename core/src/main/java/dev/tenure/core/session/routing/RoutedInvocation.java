@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: the shard.
  */
 final class RoutedInvocation extends RoutedWork {
+  private static final long WITHDRAWAL_TIMEOUT_NANOS = 2_000_000_000L;
+
   final Invocation invocation;
   final long startNanos;
   private final InvocationTable table;
@@ -222,9 +224,13 @@ final class RoutedInvocation extends RoutedWork {
             isAttemptOutstanding ? ErrorCode.DEADLINE_EXCEEDED : ErrorCode.UNAVAILABLE, message));
   }
 
-  /** A forwarded attempt may still be answered, and its link ends it if the owner is silent. */
+  /** A forwarded attempt gets time for its answer. Its owner may have withdrawn too. */
   void handleWithdrawal() {
-    if (!isFinished && !(isAttemptOutstanding && isAttemptForwarded)) {
+    boolean mayBeAnswered =
+        isAttemptOutstanding
+            && isAttemptForwarded
+            && context.scheduler.getMonotonicNanos() - startNanos < WITHDRAWAL_TIMEOUT_NANOS;
+    if (!isFinished && !mayBeAnswered) {
       wasInterrupted |= isAttemptOutstanding;
       fail(context.reportWithdrawal());
     }
