@@ -180,6 +180,7 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 - [The fault runner](decisions/fault-runner.md)
 - [The independent promise check](decisions/promise-check.md)
 - [The load generator](decisions/load-generator.md)
+- [Measuring release 0.3.0](decisions/release-measurements.md)
 - [Our own S3 emulator](decisions/emulator.md)
 - [The test kit, and projects that build without a Tenure repository](decisions/test-kit.md)
 - [Continuous integration](decisions/continuous-integration.md)

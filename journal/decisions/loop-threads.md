@@ -70,7 +70,7 @@ sleeps rarely anyway, so the interval is 200 µs.
 
 ## Against `879ae66`
 
-[The performance page](../../docs/reference/performance.md#whiteboard-traffic) has three alternating pairs on the separate machine. They confirm less than the single runs above suggested.
+[The performance page](release-measurements.md#whiteboard-traffic) has three alternating pairs on the separate machine. They confirm less than the single runs above suggested.
 
 - At 30,000/s the CPU fell by a quarter, to 224 µs, and not to 186. Shards woke 12,000 times a second instead of 72,000, and waited 0.18 cores' worth instead of 1.63.
 - In the one undisturbed pair, p99 rose from 4.6 to 8.1 ms, and 6 of 80 seconds were slow instead of 2. I have not traced it. The inline sync and a late split are the first things to try without.

@@ -66,5 +66,5 @@ Other changes, not timed alone:
 Commit dad718e loaded the listed classes in the background. The loops' CPU through the first write was 484 to
 620 ms with it and 472 to 585 without, so it was removed. What remains there is probably the linking of call sites.
 
-[The performance page](../../docs/reference/performance.md#restart) has the result. All of this release's changes are in it, shards
+[The performance page](release-measurements.md#restart) has the result. All of this release's changes are in it, shards
 included. Not built: a warm-up load inside the node. The first second, and a survivor's first failover, still compile.
