@@ -96,7 +96,7 @@ The stall held a GET of the witness, and the sender's write of it often made the
 
 ## The bill of 0.3.0
 
-The bill of 0.1.0 was $6,720 a month at constant peak. It had no witnesses, and counted only the bucket. With 7 PUTs and LISTs for 1,000 writes, the bucket costs $13,600, and replication between zones adds $5,400.
+The bill of 0.1.0 was $6,720 a month at constant peak. It had no witnesses, and counted only the bucket. With 7.3 PUTs and LISTs for 1,000 writes, the bucket costs $14,200, and replication between zones adds $5,400.
 
 No benchmark reports the clients' bytes, so nftables counters on the client ports measured them once, on `tenure dev` under `tenure bench --profile whiteboard --rate 2500`. In 60.5 s, 151,148 writes took
 301 MB to the clients and 91 MB from them, with headers, cursors and openings: 1,992 and 605 bytes a write. The CPUs were busy, which lengthens frames, so an idle machine sends somewhat more headers.
