@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.api.ObjectId;
 import dev.tenure.simulation.check.Command;
 import dev.tenure.simulation.check.Observation;
+import dev.tenure.simulation.fault.LastingFault;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketFaults;
 import dev.tenure.simulation.workload.Ledger;
@@ -66,6 +67,21 @@ class ZoneScenarioTest {
       Observation write = cluster.writeAndWaitForAck(OBJECT_ID, owner);
       assertThat(cluster.isInBucket(write)).isTrue();
     }
+  }
+
+  @Test
+  @ExpectedFailure(message = "the answers without the zone")
+  void failsOverIfOneOfTwoZonesIsLostSoonAfterNodesHaveJoined() {
+    SimulatedNode gateway = addNodes("zone-0", "zone-1").getLast();
+    addNodes("zone-1", "zone-1");
+    activateObjectOnOwner();
+    LastingFault.ZONE_LOSES_UPLINK.start(cluster.getFleet(), owner);
+    var answers = new ArrayList<Observation>();
+
+    cluster.createHttpClient(OBJECT_ID, gateway).read(answers::add);
+    cluster.runFor(Duration.ofMinutes(1));
+
+    assertThat(answers).as("the answers without the zone").isNotEmpty();
   }
 
   @Test
