@@ -52,3 +52,17 @@ The killed generators' confirmations were not checked.
 
 **Wrong guess.** A generator that did not end for a minute looked like a lost confirmation. When it recurred, a thread dump showed the generator inside `connect`, during the
 read-back. Earlier runs had left their ports to the one local address in TIME_WAIT, which is the likely cause.
+
+## Second run, on 64f9bb41
+
+The same arrangement on other machines, which lost a median of 1.5% of their CPU to the host, and one 10%. Each figure is of one run, merged over all generators.
+
+| 150,000 writes/s | p50, ms | p99 | Slowest | Generators' lag, p99 |
+|---|---|---|---|---|
+| Nine relays, 20 s | 0.7 | 14 | 252 | 1.8 |
+| Nine nodes, 120 s | 9.4 | 62 | 308 | 15 |
+| The six survivors' own boards, from 20 s before a zone's pause to 60 s after it | 15 | 425 | 3,486 | 53 |
+
+The relays' traffic never leaves a machine, while each commit crosses the tunnel, whose idle round trip is 3 ms. The leases were revoked 1.1 to 1.8 s after the pause, and no other was.
+The survivors' added 50,000 writes/s went to new boards this time, whose creation before the pause already raised p99 to 0.2 to 1.1 s. One survivor had a p99 of 1.1 s, and the others 71 to 237 ms.
+No generator had a violation or a failed write. The paused zone's boards were not reopened, so this run does not time their failover; [sixty machines](sixty-machines.md) do.
