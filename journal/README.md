@@ -158,6 +158,7 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 ## Operations
 
 - [Upgrades](decisions/upgrade.md)
+- [Release 0.3.0 against earlier releases and earlier bugs](decisions/release-compatibility.md)
 - [A format is enabled by its first use](decisions/format-on-first-use.md)
 - [Rolling restarts](decisions/rolling-restart.md)
 - [Deployment files that fail safely](decisions/deployment-files.md)
