@@ -193,3 +193,70 @@ No promise was violated. The new claims were shown to fail only on planted defec
 The client answers a Move with a random other node, not in its URL order, which is probably why seed 104 has 12,885 such
 moves. It also ignores the old socket once it opens the new one, so it does not check that Messages continue across a move.
 No node is started on the restored backup.
+
+## Fifth round: TypeScript objects and partial failures
+
+For release 0.3.0, a model that wrote none of its product code compared the check with the promises. It now has 24 claims and
+35 episodes, or 38 on the TypeScript board. These were missing:
+
+| Claim | Check |
+|---|---|
+| TypeScript objects get the same promises | `--typescript` runs every episode on that board, and also kills workers and deploys, once beside a kill. A deploy closes no socket. |
+| A node that cannot serve withdraws | Seven lasting partial failures, in which every client must get a write confirmed. In three, `/ready` must fail and the status name the cause. |
+| Heirs lose nothing | An owner stays down without its disk, and a survivor is then killed. |
+| Resident boards outlast an outage | In an outage of two lease durations without another fault, most boards confirm a write, and no node closes a socket. |
+| `Idempotency-Time` | Half of the keys have it. A new key that is 13 hours off is refused, and is not in the history. |
+
+The additions can fail. Release 0.2.0 (seed 203) applied 57 writes whose time was 13 hours off, and did not withdraw without its large packets.
+The outage claim was shown to fail only on two planted defects.
+
+The machine's 32 cores had a load average of 240 to 560 during the runs on `f2d300ee`. Seeds 211 and 212 had the default JVM options, and the others those above.
+
+| Seed | Commit | Board | Nodes | Episodes | Writes | Reads | Diverged clients | Salvaged | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| 201 | near `9c3e7091` | TypeScript | 3 | 3 | | | | | stopped for lack of CPUs, and not checked |
+| 202 | near `b00d13a1` | TypeScript | 3 | 9 | 148,890 | 42,614 | 99 | 1,818 | 5 claims failed, by a defect of the driver (1) |
+| 204 | `00832705` | TypeScript | 3 | 38 | 491,237 | 134,110 | 93 | 1,374 | passed |
+| 205 | `e7d80885` | Java | 4 | 35 | 438,599 | 124,526 | 90 | 3,348 | passed |
+| 211 | `f2d300ee` | Java | 3 | 35 | 429,592 | 124,934 | 71 | 1,272 | passed |
+| 212 | `f2d300ee` | TypeScript | 3 | 38 | 432,816 | 117,317 | 93 | 337 | P1 to P6 held; 5 sockets closed after a deploy (2) |
+| 221 | `64f9bb41` | Java | 3 | 35 | 483,496 | 139,091 | 99 | 3,549 | passed |
+| 222 | `64f9bb41` | TypeScript | 3 | 38 | 493,847 | 132,907 | 99 | 1,307 | passed |
+
+Each run that passed detected all 38 planted defects. Seeds 221 and 222 were run for the last two product changes, and started before 212 had failed.
+`bin/fault-run all --seed 213` on `f2d300ee` passed 52 of 54 scenarios, with 1,058,773 writes and no lost write or wrong answer. The two failures are (3) and (4).
+
+1. **The id `..` over HTTP.** A TypeScript object's `URL` removes that segment, so the board answered 404. Without those requests the same record passed. HTTP clients now omit that id there.
+2. **A needless withdrawal.** All nodes had the same unreliable bucket, with 10% failed and 5% late writes. One node's probe stalled by chance, 5 s after the deploy, and it withdrew for 2 s. That was a known issue.
+3. **`long-outage`: 3 sockets closed.** Three runs that logged the reason failed too, with 3 to 10 sockets, 0.7 to 3.3 s after the outage ended. By that reason and the library's code, a paused node answers only Pings, so the library opens a standby on
+   the next node, whose Ready then beats the first socket's Confirms. It is a new known issue, and the scenario keeps its assertion. The check's own clients open no such standby.
+4. **`idle-ensemble-change`: a board did not answer during the outage.** Its head was being written by its owner, and read by another node, from 0.6 s after the outage began. That is the known issue of a move that meets an outage.
+
+Still not checked by the record: power loss, zones, clocks, lost bucket data, deletions, tokens, plain WebSockets, SQL, alarms, calls, and every claim about time.
+
+### Long runs
+
+| Run | Commit | Result |
+|---|---|---|
+| `bin/memory-stress 3600 22` | `a8b9ae5b` | Failed after 197 s: 12 downloads were cut off. [The test's readers had paused](../bugs/steady-reader-was-dropped.md). |
+| The same, with that assertion deferred to the end | `a8b9ae5b` | Failed after 1,246 s: a Hello got `request_timeout`, on four CPUs that three clusters shared. Whether the client or the node was late was not traced. |
+| The same, and accepting that code | `a8b9ae5b` | Lasted 3,670 s and 58 rounds. No node ended, nothing leaked, and no `request_timeout` came. It failed only on 9 cut downloads of its third round. The slowest stroke took 82 s. |
+| `bin/memory-stress 1680 22`, with the corrected readers | `f2d300ee` | Passed, in 24 rounds. |
+| `bin/test-long`, in parts | `a8b9ae5b` | 21 of 22 cases passed, without the next row. `LargeSalvageTest` used an epoch that now counts as deleted, so one case failed and the other read nothing. Both pass with a current epoch. |
+| `WritingContinuationsTest` | `a8b9ae5b`, `7fda31fc` | Its expected failure did not occur in 74 rounds, nor in a full run of 150, which therefore fails. That run left 44 GB of temporary files. |
+
+### Tests that had changed since release 0.2.0
+
+| Test | Verdict |
+|---|---|
+| `RecoveryScenarioTest` | Was weaker. The reader now presents the write's position, and its own may be one host record later. |
+| `TakeoverOrderScenarioTest` | Ran only without heirs. It now runs both ways. With heirs, idle objects may start before the writes are answered, because they wait for no bucket write. |
+| `LogMemoryScenarioTest` | Ran only without index files, and sampled log memory only at scans. It now runs both ways, and samples at every event. With files, their directories may take 1 MiB, so that bound does not apply. |
+| `KeptSalvageTest` | The purge no longer read at its fault point. A second case does, and both assert that the purge is pending. |
+| `DrainSalvageTest` | One case had accepted deleted writes as salvage, although their log has the deletion. Its original assertion is an expected failure, and a known issue. |
+| `SocketMoveTest` | The bound of 240 remains as an expected failure, on the original schedule too, and is listed. |
+| `MoveStallTest` | The median of one bucket write is wrong since a move also waits for its witness. The new limits are 16% above the measured stalls. A p99 of 250 ms is no longer met. |
+| `OverloadTest` | A socket beyond its window is no longer read, so the expected Retry is wrong. It now forbids a Retry for every client. |
+| `RepeatAfterDeletionTest` | A deletion now enables the format, so the assertion against that is wrong, and `FormatEnablingTest` covers the rest. A damaged chunk does leave no evidence of its keys. |
+| `RollingUpgradeCheck` | As strict: it admits leases with heirs, and still none of the next format. |
+| `StagedBatchTest` | Sound. Without the timeout of the salvage delivery, its shutdown case fails. |
