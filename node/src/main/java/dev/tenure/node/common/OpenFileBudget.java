@@ -13,7 +13,7 @@ public record OpenFileBudget(long openFileLimit) {
   /** Covers the bucket's 416 connections, the admin port's 256, the journal, and a few peers. */
   private static final int MIN_RESERVED_COUNT = 896;
 
-  /** Also covers 38 connections to each of 300 peers, and the pending handshakes. */
+  /** Also covers 68 connections to each of 170 peers, and the pending handshakes. */
   private static final int MAX_RESERVED_COUNT = 16_384;
 
   /** Reads the limit of this process, which the JVM has raised to the hard limit. */

@@ -13,7 +13,6 @@ import dev.tenure.harness.cluster.ApplicationJars;
 import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
-import dev.tenure.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -32,7 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 class WritingContinuationsTest {
   private static final int OBJECT_COUNT = 90;
 
-  /** About one round in 30 ends a node. */
+  /** The failure ended a node in about one round of 30. */
   private static final int ROUND_COUNT = 150;
 
   private static final Duration ROUND_DURATION = Duration.ofSeconds(12);
@@ -73,7 +72,6 @@ class WritingContinuationsTest {
   }
 
   @Test
-  @ExpectedFailure(message = "a node has exhausted its heap")
   void keepsEveryNodeRunning(@TempDir Path directory) throws IOException, InterruptedException {
     Path jar = directory.resolve("writer.jar");
     ApplicationJars.writeJar(jar, List.of(Writer.class));
