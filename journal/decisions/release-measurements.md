@@ -29,6 +29,9 @@ Under equal conditions the release saves 13 to 18% of the CPU and a third of the
 Steal of a few hundred seconds multiplies the p99, and it spoiled about half of the runs at 75,000 writes/s or more. The release's single run at the peak is far worse than the two quiet
 runs of `a8b9ae5b`. The runs were on different machines, and the cause is not established. In the slow run the thread that touches heap pages used 1.1 cores, against under 0.25.
 
+**Wrong guess:** that the [longer loop intervals](pacing-at-saturation.md) had caused it. In three alternating pairs with `--warm-up 45s`, the p99 was 203, 189 and 206 ms with them, and
+2,134 (with 43 s of steal), 420 and 495 ms without.
+
 ## The set-up of Rivet
 
 Three engines with a MinIO give Rivet the same copies as Tenure. Its default queues refuse work long before the CPUs are busy, so they are longer. Actors never sleep, so that no
