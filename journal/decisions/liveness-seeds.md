@@ -48,3 +48,4 @@ in `ObjectCommandScenarioTest`. That is a guess: the seed passes on that commit'
 | `ee441083` | 700,000 | 40,000 | 0 |
 | `a98573bc` | 800,000 | 15,000 | 1: 813370 |
 | `64f9bb41`, the release's code | 1,000,000 | 20,000 | 1: 1002178 |
+| The same | 1,000,100,000 (scripts) | 4,000 | 0 |
