@@ -242,7 +242,7 @@ Still not checked by the record: power loss, zones, clocks, lost bucket data, de
 | The same, with that assertion deferred to the end | `a8b9ae5b` | Failed after 1,246 s: a Hello got `request_timeout`, on four CPUs that three clusters shared. Whether the client or the node was late was not traced. |
 | The same, and accepting that code | `a8b9ae5b` | Lasted 3,670 s and 58 rounds. No node ended, nothing leaked, and no `request_timeout` came. It failed only on 9 cut downloads of its third round. The slowest stroke took 82 s. |
 | `bin/memory-stress 1680 22`, with the corrected readers | `f2d300ee` | Passed, in 24 rounds. |
-| `bin/test-long`, in parts | `a8b9ae5b` | 21 of 22 cases passed, without the next row. `LargeSalvageTest` used an epoch that now counts as deleted, so one case failed and the other read nothing. Both pass with a current epoch. |
+| `bin/test-long`, in parts | `a8b9ae5b` | 21 of 22 cases passed, without `WritingContinuationsTest`. `LargeSalvageTest` used an epoch that now counts as deleted, so one case failed and the other read nothing. Both pass with a current epoch. |
 | The long Java tests, without `WritingContinuationsTest` | `6c65083d`, the release's code | All 21 cases passed. |
 | `WritingContinuationsTest` | `a8b9ae5b`, `7fda31fc` | Its expected failure did not occur in 74 rounds, nor in a full run of 150, which therefore fails. That run left 44 GB of temporary files. |
 

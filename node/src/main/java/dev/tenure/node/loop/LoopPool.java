@@ -234,7 +234,7 @@ final class LoopPool implements LoopWorker.Listener {
     List<PooledLoop> combined = Stream.concat(target.getLoops().stream(), moved.stream()).toList();
     if (target.getLoops().isEmpty() || sumLoads(combined) < sumLoads(source.getLoops())) {
       source.assignLoops(Objects.requireNonNull(parts.get(true)));
-      target.assignLoops(combined);
+      addLoops(target, combined);
     }
   }
 
@@ -258,8 +258,14 @@ final class LoopPool implements LoopWorker.Listener {
     }
     active.getFirst().assignLoops(List.of());
     for (int index = 0; index < others.size(); index++) {
-      others.get(index).assignLoops(merged.get(index));
+      addLoops(others.get(index), merged.get(index));
     }
+  }
+
+  /** {@code target} may be stalled in a round that the watchdog has stopped watching. */
+  private void addLoops(LoopWorker target, List<PooledLoop> allLoops) {
+    target.assignLoops(allLoops);
+    wakeWatchdog.run();
   }
 
   /**

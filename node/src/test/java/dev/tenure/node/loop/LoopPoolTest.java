@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
@@ -59,6 +60,37 @@ class LoopPoolTest {
       assertThat(findThread(loop).getName()).startsWith("test-shard");
     }
     release.complete(true);
+  }
+
+  /** The stalled loop is the costliest, so the pool merges the others back onto its thread. */
+  @Test
+  void keepsTheOtherLoopsRunningThroughoutAStall() throws Exception {
+    waitForThreadCount(1);
+    var release = new CompletableFuture<Boolean>();
+    var isStalled = new CompletableFuture<Boolean>();
+    for (int index = 0; index < 100; index++) {
+      findThread(loops.getFirst());
+      LockSupport.parkNanos(1_000_000);
+    }
+    loops
+        .getFirst()
+        .execute(
+            () -> {
+              isStalled.complete(true);
+              release.join();
+            });
+    isStalled.join();
+
+    try {
+      for (int index = 0; index < 30; index++) {
+        CoreLoop other = loops.get(1 + index % (LOOP_COUNT - 1));
+        CompletableFuture<Boolean> answer = other.startOperation(reply -> reply.accept(true));
+        assertThat(answer.get(30, TimeUnit.SECONDS)).isTrue();
+        LockSupport.parkNanos(25_000_000);
+      }
+    } finally {
+      release.complete(true);
+    }
   }
 
   /** A thread in a native read is runnable for Java and gains no CPU time, like a preempted one. */
