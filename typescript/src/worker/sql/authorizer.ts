@@ -22,22 +22,44 @@ export const AUTHORIZATION_RULES =
   'use storage.transactionSync() for transactions; ATTACH, temporary tables, sqlite_dbpage and ' +
   'most pragmas are not available';
 
+/** What the application's statements do besides reading and writing rows. */
+export interface StatementEffects {
+  pragma?: { readonly name: string; readonly argument: string | undefined };
+  createsVirtualTable?: true;
+}
+
 let isTrusted = false;
+let effects: StatementEffects | undefined;
+
+/** Returns the effects of what SQLite has prepared since the last call. */
+export function takeEffects(): StatementEffects | undefined {
+  const taken = effects;
+  effects = undefined;
+  return taken;
+}
 
 /** Lets `action` prepare and run any statement. */
 export function runTrusted<Value>(action: () => Value): Value {
+  const wasTrusted = isTrusted;
   isTrusted = true;
   try {
     return action();
   } finally {
-    isTrusted = false;
+    isTrusted = wasTrusted;
   }
 }
 
 function isAllowed(action: number, subject: number, argument: number, schema: number): boolean {
   if (action === capi.SQLITE_PRAGMA) {
     const name = readCString(subject).toLowerCase();
+    (effects ??= {}).pragma = {
+      name,
+      argument: argument === 0 ? undefined : readCString(argument),
+    };
     return ALLOWED_PRAGMAS.has(name) && (name !== 'page_size' || argument === 0);
+  }
+  if (action === capi.SQLITE_CREATE_VTABLE) {
+    (effects ??= {}).createsVirtualTable = true;
   }
   if (TABLE_ACTIONS.has(action) && readCString(subject) === 'sqlite_dbpage') {
     return false;

@@ -1,3 +1,4 @@
+import { registerHostClass } from '../storage/cloneable.js';
 import type { QueryResult, SqlValue } from './statement.js';
 
 type Row = Record<string, SqlValue>;
@@ -57,3 +58,5 @@ export class SqlStorageCursor implements IterableIterator<Row> {
     return this;
   }
 }
+
+registerHostClass(SqlStorageCursor);

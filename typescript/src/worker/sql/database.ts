@@ -1,51 +1,69 @@
-import { AUTHORIZER, runTrusted } from './authorizer.js';
+import { checkStackSpace } from '../stack-guard.js';
+import { takeEffects } from './authorizer.js';
+import type { Connection } from './connection.js';
+import { enableSecureDeletion } from './full-text.js';
+import { isDamageError, openConnection } from './open-connection.js';
 import { PAGE_BYTES, type PageFile } from './page-file.js';
-import { functions } from './sqlite.js';
-import { Statement, type QueryResult } from './statement.js';
-import { openDatabase } from './vfs.js';
+import { functions, getEpoch, runInSqlite, SqlError } from './sqlite.js';
+import { convertBinding, Statement, type Binding, type QueryResult } from './statement.js';
 
-const MAX_CACHED_STATEMENT_COUNT = 100;
+/** The pragmas whose values last as long as a connection. */
+const SETTING_NAMES = new Set(
+  `case_sensitive_like foreign_keys ignore_check_constraints legacy_alter_table recursive_triggers
+   reverse_unordered_selects`.split(/\s+/),
+);
 
-/**
- * Without spills, pages are written only by COMMIT. An exclusive lock spares each commit a change of
- * the first page. Deleted rows are zeroed, so that erasing an object's history erases them.
- */
-const SETTINGS = `
-  PRAGMA page_size = ${PAGE_BYTES}; PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = MEMORY;
-  PRAGMA synchronous = OFF; PRAGMA temp_store = MEMORY; PRAGMA cache_size = 64;
-  PRAGMA cache_spill = OFF; PRAGMA secure_delete = ON; PRAGMA foreign_keys = ON`;
-
-/** SQLite has rolled back earlier statements that the application saw succeed. */
+/** Earlier statements that the application saw succeed are rolled back. */
 export class TransactionLostError extends Error {}
 
-/** One connection, whose first write opens a transaction that lasts until {@link commit}. */
+/**
+ * An object's database. Every statement runs in a transaction that lasts until {@link commit}.
+ *
+ * Invariants: only {@link commit} writes to the file. If SQLite loses uncommitted writes, `commit`
+ * and `execute` throw until their savepoint is rolled back. Otherwise a connection whose epoch has
+ * ended is replaced by an equal one.
+ */
 export class Database {
-  readonly #pointer: number;
-  /** By SQL text, oldest first. */
-  readonly #statements = new Map<string, Statement>();
-  readonly #trustedStatements = new Map<string, Statement>();
-  /** The caller's savepoint depth for the transaction and for each savepoint that has writes. */
+  readonly #file: PageFile;
+  #connection: Connection | undefined;
+  /** The caller's savepoint depth for SQLite's transaction and for each of its savepoints. */
   #openDepths: number[] = [];
+  /** The depth of the savepoint that has the first uncommitted write. */
+  #writeDepth: number | undefined;
+  #isTransactionLost = false;
+  #secureDeletion: 'unknown' | 'uncommitted' | 'enabled' = 'unknown';
+  #damageMessage: string | undefined;
+  readonly #settings = new Map<string, string>();
+  #lastRowId = 0n;
 
   constructor(file: PageFile) {
-    this.#pointer = openDatabase(file);
-    functions.sqlite3_set_authorizer(this.#pointer, AUTHORIZER, 0);
-    this.#runTrusted(SETTINGS);
+    this.#file = file;
   }
 
+  /** Whether there are uncommitted writes. */
   get hasTransaction(): boolean {
-    return this.#openDepths.length > 0;
+    return this.#writeDepth !== undefined;
   }
 
-  /** Returns the result of the last statement, which alone may have parameters. */
-  execute(sql: string, bindings: readonly unknown[], savepointDepth: number): QueryResult {
+  /**
+   * Returns the result of the last statement, which alone may have parameters.
+   *
+   * @param hasOtherWrites whether the object's transaction has written anything but SQL
+   */
+  execute(
+    sql: string,
+    values: readonly unknown[],
+    savepointDepth: number,
+    hasOtherWrites = false,
+  ): QueryResult {
+    const bindings = values.map(convertBinding);
+    checkStackSpace();
     try {
-      return this.#runStatements(sql, bindings, this.#statements, () =>
-        this.#openSavepoint(savepointDepth),
+      return this.#useConnection((connection) =>
+        this.#runStatements(connection, sql, bindings, savepointDepth, hasOtherWrites),
       );
     } catch (error) {
-      if (this.hasTransaction && functions.sqlite3_get_autocommit(this.#pointer) !== 0) {
-        this.#openDepths = [];
+      if (this.#checkLoss() && !(error instanceof TransactionLostError)) {
         throw new TransactionLostError(`SQLite rolled back the transaction: ${String(error)}`);
       }
       throw error;
@@ -53,16 +71,21 @@ export class Database {
   }
 
   getByteCount(): number {
-    const countPages = (pragma: string) =>
-      Number(this.#runTrusted(`PRAGMA ${pragma}`).rows[0]?.[0]);
-    return (countPages('page_count') - countPages('freelist_count')) * PAGE_BYTES;
+    checkStackSpace();
+    return this.#useConnection((connection) => {
+      const countPages = (pragma: string) => Number(connection.query(`PRAGMA ${pragma}`)[0]?.[0]);
+      return (countPages('page_count') - countPages('freelist_count')) * PAGE_BYTES;
+    });
   }
 
   releaseSavepoint(depth: number): void {
-    if (this.#openDepths.at(-1) === depth) {
+    if (this.#writeDepth === depth) {
+      this.#writeDepth--;
+    }
+    if (!this.#checkLoss() && this.#openDepths.at(-1) === depth) {
       this.#openDepths.pop();
       if (this.#openDepths.at(-1) === depth - 1) {
-        this.#runTrusted('RELEASE host');
+        this.#endSavepoint('RELEASE host');
       } else {
         this.#openDepths.push(depth - 1);
       }
@@ -70,90 +93,224 @@ export class Database {
   }
 
   rollBackSavepoint(depth: number): void {
-    if (this.#openDepths.at(-1) === depth) {
+    const hasAllWrites = this.#writeDepth === depth;
+    if (!this.#checkLoss() && this.#openDepths.at(-1) === depth) {
       this.#openDepths.pop();
-      this.#runTrusted(this.hasTransaction ? 'ROLLBACK TO host; RELEASE host' : 'ROLLBACK');
+      if (hasAllWrites || this.#openDepths.length === 0) {
+        this.#openDepths = [];
+        this.#endSavepoint('ROLLBACK');
+      } else {
+        this.#endSavepoint('ROLLBACK TO host', 'RELEASE host');
+      }
+    }
+    if (hasAllWrites) {
+      this.#writeDepth = undefined;
+      this.#isTransactionLost = false;
+    }
+    if (this.#secureDeletion === 'uncommitted') {
+      this.#secureDeletion = 'unknown';
     }
   }
 
   /** Writes the changed pages to the file. Throws if a deferred constraint is violated. */
   commit(): void {
-    if (this.hasTransaction) {
-      this.#runControlStatement('COMMIT');
-      this.#openDepths = [];
+    if (this.#checkLoss() || this.#openDepths.length > 0) {
+      this.#useConnection((connection) => this.#commitTransaction(connection));
     }
   }
 
   close(): void {
-    for (const statement of [...this.#statements.values(), ...this.#trustedStatements.values()]) {
-      statement.finalize();
+    const connection = this.#connection;
+    this.#connection = undefined;
+    if (connection?.epoch === getEpoch()) {
+      runInSqlite(() => connection.close());
     }
-    functions.sqlite3_close_v2(this.#pointer);
   }
 
-  #openSavepoint(depth: number): void {
+  /** Drops a connection whose epoch has ended, and returns whether uncommitted writes are lost. */
+  #checkLoss(): boolean {
+    if (this.#connection !== undefined && this.#connection.epoch !== getEpoch()) {
+      this.#forgetTransaction();
+      this.#connection = undefined;
+    }
+    return this.#isTransactionLost;
+  }
+
+  #forgetTransaction(): void {
+    this.#isTransactionLost = this.hasTransaction;
+    this.#openDepths = [];
+    this.#secureDeletion = 'unknown';
+  }
+
+  #useConnection<Value>(action: (connection: Connection) => Value): Value {
+    if (this.#checkLoss()) {
+      throw new TransactionLostError('SQLite rolled back the transaction after an earlier error');
+    }
+    if (this.#damageMessage !== undefined) {
+      throw new Error(this.#damageMessage);
+    }
+    try {
+      return runInSqlite(() => action((this.#connection ??= this.#openConnection())));
+    } catch (error) {
+      if (!isDamageError(error)) {
+        throw error;
+      }
+      const message = `the database of this object is damaged (${error.message}); use "tenure restore" with a position before the damage`;
+      if (this.#connection === undefined) {
+        this.#damageMessage = message;
+      }
+      throw new Error(message, { cause: error });
+    }
+  }
+
+  #openConnection(): Connection {
+    const connection = openConnection(this.#file);
+    this.#settings.forEach((value, name) => applySetting(connection, name, value));
+    functions.sqlite3_set_last_insert_rowid(connection.pointer, this.#lastRowId);
+    return connection;
+  }
+
+  #openSavepoint(connection: Connection, depth: number): void {
     if (this.#openDepths.at(-1) !== depth) {
-      this.#runControlStatement(this.hasTransaction ? 'SAVEPOINT host' : 'BEGIN');
+      connection.runControlStatement(this.#openDepths.length > 0 ? 'SAVEPOINT host' : 'BEGIN');
       this.#openDepths.push(depth);
     }
   }
 
-  /** Each transaction has two of these, so a prepared one skips the handling of rows. */
-  #runControlStatement(sql: string): void {
-    const statement = this.#trustedStatements.get(sql);
-    if (statement === undefined) {
-      this.#runTrusted(sql);
-    } else {
-      runTrusted(() => statement.run());
+  /** The caller's savepoint ends in any case, so a failure is left for the next statement or commit. */
+  #endSavepoint(...statements: string[]): void {
+    try {
+      this.#useConnection((connection) =>
+        statements.forEach((sql) => connection.runControlStatement(sql)),
+      );
+    } catch (error) {
+      console.error('SQLite could not end a savepoint:', error);
+      this.#forgetTransaction();
+      this.close();
     }
   }
 
-  #runTrusted(sql: string): QueryResult {
-    return runTrusted(() => this.#runStatements(sql, [], this.#trustedStatements));
+  #commitTransaction(connection: Connection): void {
+    this.#file.isWritable = true;
+    try {
+      connection.runControlStatement('COMMIT');
+    } catch (error) {
+      if (error instanceof SqlError && !connection.hasTransaction) {
+        this.#forgetTransaction();
+      }
+      throw error;
+    } finally {
+      this.#file.isWritable = false;
+    }
+    if (this.hasTransaction) {
+      this.#lastRowId = functions.sqlite3_last_insert_rowid(connection.pointer);
+    }
+    if (this.#secureDeletion === 'uncommitted') {
+      this.#secureDeletion = 'enabled';
+    }
+    this.#openDepths = [];
+    this.#writeDepth = undefined;
   }
 
   #runStatements(
+    connection: Connection,
     sql: string,
-    bindings: readonly unknown[],
-    cache: Map<string, Statement>,
-    prepareForWrite?: () => void,
+    bindings: readonly Binding[],
+    depth: number,
+    hasOtherWrites: boolean,
   ): QueryResult {
     let result: QueryResult | undefined;
     for (let text = sql; text !== '';) {
-      const cached = cache.get(text);
-      const [statement, remainder] = cached ? [cached, ''] : Statement.prepare(this.#pointer, text);
+      // A pragma has its effect when it is prepared.
+      this.#openSavepoint(connection, depth);
+      takeEffects();
+      const cached = connection.findStatement(text);
+      const [statement, remainder] = cached
+        ? [cached, '']
+        : Statement.prepare(connection.pointer, text);
       if (statement === undefined) {
         break;
       }
-      if (cached === undefined && remainder === '') {
-        cacheStatement(cache, text, statement);
+      const effects = takeEffects();
+      if (effects?.pragma?.argument !== undefined && SETTING_NAMES.has(effects.pragma.name)) {
+        const isTransactionEmpty = depth === 0 && !hasOtherWrites && !this.hasTransaction;
+        this.#changeSetting(
+          connection,
+          effects.pragma.name,
+          effects.pragma.argument,
+          isTransactionEmpty,
+        );
+        this.#openSavepoint(connection, depth);
       }
-      try {
-        if (!statement.isReadOnly) {
-          prepareForWrite?.();
-        }
-        result = statement.execute(remainder === '' ? bindings : []);
-      } finally {
-        if (remainder !== '') {
-          statement.finalize();
-        }
+      const isCached = remainder === '' && effects === undefined;
+      if (isCached && cached === undefined) {
+        connection.cacheStatement(text, statement);
+      }
+      const ownBindings = remainder === '' ? bindings : [];
+      result = this.#trackWrites(connection, depth, statement.isWriter, () =>
+        isCached ? statement.execute(ownBindings) : statement.executeAndFinalize(ownBindings),
+      );
+      // A cached statement may have been prepared again.
+      if (effects?.createsVirtualTable ?? takeEffects()?.createsVirtualTable) {
+        this.#secureDeletion = 'unknown';
       }
       text = remainder;
     }
     if (result === undefined) {
-      throw new Error('SQL code did not contain a statement.');
+      throw new SqlError('SQL code did not contain a statement.');
     }
     return result;
   }
+
+  /** SQLite ignores `foreign_keys` in a transaction. On workerd, a write or a savepoint starts that. */
+  #changeSetting(
+    connection: Connection,
+    name: string,
+    value: string,
+    isTransactionEmpty: boolean,
+  ): void {
+    if (name !== 'foreign_keys') {
+      this.#settings.set(name, value);
+    } else if (isTransactionEmpty) {
+      this.#commitTransaction(connection);
+      applySetting(connection, name, value);
+      this.#settings.set(name, value);
+    }
+  }
+
+  #trackWrites(
+    connection: Connection,
+    depth: number,
+    isWriter: boolean,
+    execute: () => QueryResult,
+  ): QueryResult {
+    try {
+      if (isWriter && this.#secureDeletion === 'unknown') {
+        enableSecureDeletion(connection);
+        this.#secureDeletion = 'uncommitted';
+      }
+      const result = execute();
+      this.#recordWrites(connection, depth);
+      return result;
+    } catch (error) {
+      if (error instanceof SqlError && connection.hasTransaction) {
+        this.#recordWrites(connection, depth);
+      } else if (error instanceof SqlError) {
+        // As after INSERT OR ROLLBACK, which also concerns the transaction's keys.
+        this.#writeDepth ??= depth;
+        this.#forgetTransaction();
+      }
+      throw error;
+    }
+  }
+
+  #recordWrites(connection: Connection, depth: number): void {
+    if (this.#writeDepth === undefined && connection.hasWrites) {
+      this.#writeDepth = depth;
+    }
+  }
 }
 
-function cacheStatement(cache: Map<string, Statement>, sql: string, statement: Statement): void {
-  for (const [oldestSql, oldest] of cache) {
-    if (cache.size < MAX_CACHED_STATEMENT_COUNT) {
-      break;
-    }
-    oldest.finalize();
-    cache.delete(oldestSql);
-  }
-  cache.set(sql, statement);
+function applySetting(connection: Connection, name: string, value: string): void {
+  connection.query(`PRAGMA ${name} = '${value.replaceAll("'", "''")}'`);
 }

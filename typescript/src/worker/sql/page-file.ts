@@ -10,6 +10,14 @@ const MAX_GAP_WORDS = 4;
 const WORD_BYTES = BigInt64Array.BYTES_PER_ELEMENT;
 const PAGE_WORDS = PAGE_BYTES / WORD_BYTES;
 
+/** Fields of the first page; see https://www.sqlite.org/fileformat.html#the_database_header. */
+const [CHANGE_COUNTER_OFFSET, APPLICATION_ID_OFFSET, FIELD_BYTES] = [24, 68, 4];
+const EMPTY_PAGE = Buffer.alloc(PAGE_BYTES);
+
+function viewField(page: Uint8Array, offset: number): Uint8Array {
+  return page.subarray(offset, offset + FIELD_BYTES);
+}
+
 function getPageKey(pageIndex: number): string {
   return PAGE_KEY_PREFIX + pageIndex.toString(16).padStart(8, '0');
 }
@@ -30,7 +38,9 @@ function findChange(oldWords: BigInt64Array, newWords: BigInt64Array, startIndex
 
 /** A database file whose pages are stored values. Each write becomes the bytes that it changed. */
 export class PageFile {
-  /** SQLite need not write a free page, so this can have holes. */
+  /** Set only during a commit, whose operations no savepoint can drop. */
+  isWritable = false;
+  /** A page of zeros may be absent, except for the last, which determines the size. */
   readonly #pages: (Uint8Array | undefined)[] = [];
   readonly #emit: (operation: Operation) => void;
 
@@ -40,6 +50,19 @@ export class PageFile {
 
   get byteCount(): number {
     return this.#pages.length * PAGE_BYTES;
+  }
+
+  /**
+   * Whether the last writer had checked the file's integrity. Such a writer copies the change
+   * counter to the application id. Releases up to 0.3.0, which could damage a file, only increment it.
+   */
+  get isChecked(): boolean {
+    const header = this.#pages[0];
+    if (header === undefined) {
+      return this.#pages.length === 0;
+    }
+    const counter = viewField(header, CHANGE_COUNTER_OFFSET);
+    return Buffer.compare(counter, viewField(header, APPLICATION_ID_OFFSET)) === 0;
   }
 
   /** Takes ownership of `page`. */
@@ -61,6 +84,17 @@ export class PageFile {
   writePage(pageIndex: number, source: Uint8Array): void {
     const key = getPageKey(pageIndex);
     const page = this.#pages[pageIndex];
+    if (pageIndex === 0) {
+      source.set(viewField(source, CHANGE_COUNTER_OFFSET), APPLICATION_ID_OFFSET);
+    }
+    // SQLite zeroes each page that it frees, and logging those zeros would cost the table's size.
+    if (pageIndex < this.#pages.length - 1 && EMPTY_PAGE.equals(source)) {
+      if (page !== undefined) {
+        this.#pages[pageIndex] = undefined;
+        this.#emit(['delete', key]);
+      }
+      return;
+    }
     if (page === undefined) {
       this.#pages[pageIndex] = new Uint8Array(source);
       this.#emit(['put', key, new Uint8Array(source)]);

@@ -1,11 +1,12 @@
 /** An SQLite file system that holds only main databases. Journals and temporary data stay in memory. */
 import { PAGE_BYTES, type PageFile } from './page-file.js';
-import { capi, functions, getHeap, sqlite, wasm } from './sqlite.js';
+import { capi, functions, getEpoch, getHeap, SqlError, sqlite, wasm } from './sqlite.js';
 
 const VFS_NAME = 'tenure';
 const POINTER_BYTES = 4;
 
 const filesByPointer = new Map<number, PageFile>();
+let filesEpoch = getEpoch();
 let openingFile: PageFile | undefined;
 
 function getFile(pointer: number): PageFile {
@@ -50,13 +51,20 @@ sqlite.vfs.installVfs({
           ? capi.SQLITE_OK
           : capi.SQLITE_IOERR_SHORT_READ,
       xWrite: (file, source, byteCount, offset: number | bigint) => {
-        if (byteCount !== PAGE_BYTES || Number(offset) % PAGE_BYTES !== 0) {
+        if (
+          !getFile(file).isWritable ||
+          byteCount !== PAGE_BYTES ||
+          Number(offset) % PAGE_BYTES !== 0
+        ) {
           return capi.SQLITE_IOERR_WRITE;
         }
         getFile(file).writePage(Number(offset) / PAGE_BYTES, viewHeap(source, byteCount));
         return capi.SQLITE_OK;
       },
       xTruncate: (file, byteCount: number | bigint) => {
+        if (!getFile(file).isWritable) {
+          return capi.SQLITE_IOERR_TRUNCATE;
+        }
         getFile(file).truncate(Number(byteCount) / PAGE_BYTES);
         return capi.SQLITE_OK;
       },
@@ -99,6 +107,10 @@ sqlite.vfs.installVfs({
 
 /** Returns a connection to the database in `file`. */
 export function openDatabase(file: PageFile): number {
+  if (filesEpoch !== getEpoch()) {
+    filesByPointer.clear();
+    filesEpoch = getEpoch();
+  }
   openingFile = file;
   const result = wasm.alloc(POINTER_BYTES);
   const flags = capi.SQLITE_OPEN_READWRITE | capi.SQLITE_OPEN_CREATE;
@@ -107,7 +119,7 @@ export function openDatabase(file: PageFile): number {
   wasm.dealloc(result);
   if (code !== capi.SQLITE_OK) {
     functions.sqlite3_close_v2(database);
-    throw new Error(`SQLite cannot open the database: code=${code}`);
+    throw new SqlError(`SQLite cannot open the database: code=${code}`, code);
   }
   return database;
 }

@@ -3,6 +3,7 @@ import type { Operation } from '../protocol.js';
 import { Database, TransactionLostError } from '../sql/database.js';
 import { PAGE_KEY_PREFIX, PageFile } from '../sql/page-file.js';
 import type { QueryResult } from '../sql/statement.js';
+import { checkStackSpace } from '../stack-guard.js';
 import { SortedEntries } from './sorted-entries.js';
 
 /** The most that the node adds to the size of a write. */
@@ -130,7 +131,8 @@ export class ObjectStore {
   executeSql(sql: string, bindings: readonly unknown[]): QueryResult {
     this.#owner.prepareWrite();
     try {
-      return this.#getDatabase().execute(sql, bindings, this.#savepoints.length);
+      const hasOtherWrites = this.#operations.length > 0;
+      return this.#getDatabase().execute(sql, bindings, this.#savepoints.length, hasOtherWrites);
     } catch (error) {
       if (error instanceof TransactionLostError) {
         this.#owner.abort(error);
@@ -144,6 +146,7 @@ export class ObjectStore {
   }
 
   openSavepoint(): void {
+    checkStackSpace();
     const operationCount = this.#operations.length;
     this.#savepoints.push({ undoActions: [], operationCount, byteCount: this.#byteCount });
   }
@@ -191,6 +194,7 @@ export class ObjectStore {
   }
 
   #record(operation: Operation, payloadBytes: number): void {
+    checkStackSpace();
     this.#owner.prepareWrite();
     const byteCount = this.#byteCount + payloadBytes + OPERATION_OVERHEAD_BYTES;
     if (byteCount > MAX_TRANSACTION_BYTES) {

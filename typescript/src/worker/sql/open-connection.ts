@@ -1,0 +1,94 @@
+/** Opens a stored database, unless it is damaged. */
+import { Connection } from './connection.js';
+import type { PageFile } from './page-file.js';
+import { capi, functions, SqlError, wasm } from './sqlite.js';
+
+/** workerd's values for the limits that bound SQLite's recursion. */
+const RECURSION_LIMITS = [
+  [capi.SQLITE_LIMIT_LIKE_PATTERN_LENGTH, 50],
+  [capi.SQLITE_LIMIT_EXPR_DEPTH, 100],
+  [capi.SQLITE_LIMIT_COMPOUND_SELECT, 5],
+  [capi.SQLITE_LIMIT_TRIGGER_DEPTH, 10],
+] as const;
+
+/** Well below the default `--handler-timeout`. The check starts with the structure of the b-trees. */
+const CHECK_TIMEOUT_MILLIS = 3000;
+const PROGRESS_INTERVAL_STEPS = 10_000;
+let checkDeadlineMillis = 0;
+const PROGRESS_HANDLER = wasm.installFunction('i(p)', () =>
+  Number(performance.now() > checkDeadlineMillis),
+);
+
+/** SQLite checks these last. An application can make them inconsistent, and can rebuild them. */
+const VIRTUAL_TABLE_PROBLEM = /fts5|^In RTree/i;
+
+export function isDamageError(error: unknown): error is SqlError {
+  const code = SqlError.getCode(error);
+  return code === capi.SQLITE_CORRUPT || code === capi.SQLITE_NOTADB;
+}
+
+/** A half-written b-tree can hide rows without causing an error. */
+function checkIntegrity(connection: Connection): void {
+  connection.query('PRAGMA ignore_check_constraints = ON');
+  checkDeadlineMillis = performance.now() + CHECK_TIMEOUT_MILLIS;
+  functions.sqlite3_progress_handler(
+    connection.pointer,
+    PROGRESS_INTERVAL_STEPS,
+    PROGRESS_HANDLER,
+    0,
+  );
+  let problem = 'ok';
+  try {
+    problem = connection.query('PRAGMA integrity_check(1)')[0]?.[0] as string;
+  } catch (error) {
+    if (isDamageError(error) || !(error instanceof SqlError)) {
+      throw error;
+    }
+    console.error('The integrity check of a database is incomplete:', error.message);
+  }
+  if (problem !== 'ok' && !VIRTUAL_TABLE_PROBLEM.test(problem)) {
+    throw new SqlError(`${problem.replaceAll('\n', ' ')}: SQLITE_CORRUPT`, capi.SQLITE_CORRUPT);
+  }
+}
+
+/** Returns the connection if `prepare` succeeds, and closes it otherwise. */
+function createConnection(file: PageFile, prepare: (connection: Connection) => void): Connection {
+  const connection = new Connection(file);
+  try {
+    prepare(connection);
+    return connection;
+  } catch (error) {
+    if (error instanceof SqlError) {
+      connection.close();
+    }
+    throw error;
+  }
+}
+
+function createLimitedConnection(file: PageFile, limitCount: number): Connection {
+  return createConnection(file, (connection) => {
+    for (const [category, value] of RECURSION_LIMITS.slice(0, limitCount)) {
+      functions.sqlite3_limit(connection.pointer, category, value);
+    }
+    connection.applySettings();
+  });
+}
+
+/** Must run in `runInSqlite`. */
+export function openConnection(file: PageFile): Connection {
+  if (!file.isChecked) {
+    createConnection(file, (connection) => {
+      connection.applySettings();
+      checkIntegrity(connection);
+    }).close();
+  }
+  try {
+    return createLimitedConnection(file, RECURSION_LIMITS.length);
+  } catch (error) {
+    if (!(error instanceof SqlError)) {
+      throw error;
+    }
+    // Releases up to 0.3.0 stored schemas beyond the limits. Only the first does not apply to a schema.
+    return createLimitedConnection(file, 1);
+  }
+}

@@ -1,0 +1,217 @@
+/** The worker's SQL database, beside a model of the node's copy of its pages. */
+import { expect, onTestFinished, test, vi } from 'vitest';
+import type { Operation } from '../src/worker/protocol.js';
+import { Database, TransactionLostError } from '../src/worker/sql/database.js';
+import { PAGE_BYTES, PageFile } from '../src/worker/sql/page-file.js';
+import { sqlite } from '../src/worker/sql/sqlite.js';
+import { NodeCopy } from './node-copy.js';
+
+const FILL_NOTES = `
+  CREATE TABLE notes (id TEXT PRIMARY KEY, body);
+  WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 500)
+  INSERT INTO notes SELECT 'id' || i, hex(randomblob(50)) FROM n`;
+
+class TestDatabase {
+  readonly copy: NodeCopy;
+  readonly file: PageFile;
+  readonly database: Database;
+  readonly operations: Operation[] = [];
+
+  constructor(copy = new NodeCopy()) {
+    this.copy = copy;
+    this.file = new PageFile((operation) => this.operations.push(operation));
+    copy.listEntries().forEach(([key, page]) => this.file.loadPage(key, page));
+    this.database = new Database(this.file);
+    onTestFinished(() => this.database.close());
+  }
+
+  query(sql: string, depth = 0, ...bindings: unknown[]): unknown[] {
+    return this.database.execute(sql, bindings, depth).rows.flat();
+  }
+
+  commit(sql?: string): Operation[] {
+    if (sql !== undefined) {
+      this.query(sql);
+    }
+    expect(this.operations, 'operations before the commit').toEqual([]);
+    this.database.commit();
+    this.copy.applyOperations(this.operations);
+    return this.operations.splice(0);
+  }
+
+  reload(): TestDatabase {
+    return new TestDatabase(this.copy);
+  }
+
+  /** Throws an exception through SQLite's frames, as a stack overflow does. */
+  interruptStatement(): void {
+    this.query('PRAGMA table_list');
+    vi.spyOn(this.file, 'read').mockImplementationOnce(() => {
+      throw new RangeError('interrupted');
+    });
+    this.query("UPDATE notes SET body = 'changed'");
+  }
+}
+
+function createNotes(): TestDatabase {
+  const first = new TestDatabase();
+  first.commit(FILL_NOTES);
+  return first.reload();
+}
+
+/** Returns the pages that SQLite writes without the worker's limits and checks. */
+function createEarlierFile(sql: string): NodeCopy {
+  const database = new sqlite.oo1.DB(':memory:');
+  database.exec(`PRAGMA page_size = ${PAGE_BYTES}; ${sql}`);
+  const bytes = Buffer.from(sqlite.capi.sqlite3_js_db_export(database));
+  database.close();
+  const copy = new NodeCopy();
+  const file = new PageFile((operation) => copy.applyOperations([operation]));
+  for (let index = 0; index < bytes.length / PAGE_BYTES; index++) {
+    file.writePage(index, bytes.subarray(index * PAGE_BYTES, (index + 1) * PAGE_BYTES));
+  }
+  // Undo the mark of a checked file.
+  copy.applyOperations([['overwrite', '\0sql/00000000', 68, Uint8Array.of(0xff)]]);
+  return copy;
+}
+
+test('deep recursion fails between statements, and keeps the earlier ones', () => {
+  const notes = createNotes();
+  let rowCount = 500;
+  const insertRecursively = (): never => {
+    notes.query('INSERT INTO notes VALUES (?, 0)', 0, crypto.randomUUID());
+    rowCount++;
+    return insertRecursively();
+  };
+
+  for (let round = 0; round < 3; round++) {
+    expect(insertRecursively).toThrow(RangeError);
+    notes.commit();
+  }
+
+  expect(notes.reload().query('PRAGMA quick_check')).toEqual(['ok']);
+  expect(notes.reload().query('SELECT count(*) FROM notes')).toEqual([rowCount]);
+});
+
+test('an exception inside SQLite prevents the commit of each transaction with writes', () => {
+  const [interrupted, writer] = [createNotes(), createNotes()];
+  interrupted.query('CREATE TABLE other (a)');
+  writer.query('DELETE FROM notes', 1);
+
+  expect(() => interrupted.interruptStatement()).toThrow(TransactionLostError);
+
+  expect(() => interrupted.commit()).toThrow(TransactionLostError);
+  expect(() => writer.query('SELECT 1', 1)).toThrow(TransactionLostError);
+  writer.database.rollBackSavepoint(1);
+  expect(writer.query('SELECT count(*) FROM notes')).toEqual([500]);
+  expect([...interrupted.operations, ...writer.commit()]).toEqual([]);
+});
+
+test('exceptions inside SQLite leak no stack, and other databases keep their settings', () => {
+  const [interrupted, other] = [createNotes(), createNotes()];
+  other.commit('PRAGMA foreign_keys = OFF; PRAGMA case_sensitive_like = ON');
+  other.commit("INSERT INTO notes VALUES ('last', 0)");
+  const randomValues = new Set<unknown>();
+
+  for (let round = 0; round < 2000; round++) {
+    expect(() => interrupted.interruptStatement()).toThrow('interrupted');
+    randomValues.add(other.query('SELECT random()')[0]);
+  }
+
+  expect(randomValues.size).toBe(2000);
+  expect(
+    other.query("SELECT *, 'a' LIKE 'A', last_insert_rowid() FROM pragma_foreign_keys"),
+  ).toEqual([0, 0, 501]);
+  interrupted.commit("INSERT INTO notes VALUES ('last', 0)");
+  expect(interrupted.reload().query("SELECT count(*) FROM notes WHERE body != 'changed'")).toEqual([
+    501,
+  ]);
+});
+
+test('a cached statement that has become a write is rolled back', () => {
+  const notes = createNotes();
+  const dropTrigger = 'DROP TRIGGER IF EXISTS audit';
+  notes.commit(dropTrigger);
+  notes.commit('CREATE TRIGGER audit AFTER INSERT ON notes BEGIN SELECT 1; END');
+
+  notes.query(dropTrigger, 1);
+  expect(notes.database.hasTransaction).toBe(true);
+  notes.database.rollBackSavepoint(1);
+
+  expect(notes.commit()).toEqual([]);
+  expect(notes.query("SELECT name FROM sqlite_schema WHERE type = 'trigger'")).toEqual(['audit']);
+});
+
+test('a read is no write, whatever its text', () => {
+  const notes = createNotes();
+
+  notes.query('SELECT 1 AS is_optimized FROM notes', 1);
+
+  expect(notes.database.hasTransaction).toBe(false);
+});
+
+test('a database that an earlier release has damaged gives a clear error', () => {
+  const copy = createEarlierFile(FILL_NOTES);
+  const [key = '', page = new Uint8Array()] =
+    copy.listEntries().find(([, bytes]) => bytes[0] === 0x0a) ?? [];
+  // An index page loses its last entry, which no query notices.
+  copy.applyOperations([['overwrite', key, 4, Uint8Array.of((page[4] ?? 0) - 1)]]);
+
+  expect(() => new TestDatabase(copy).query('SELECT 1')).toThrow(/is damaged.*tenure restore/);
+});
+
+test('a database of an earlier release opens beyond the limits, and is checked until a write', () => {
+  const sum = Array<number>(150).fill(1).join(' + ');
+  const earlier = new TestDatabase(
+    createEarlierFile(`
+      CREATE TABLE t (a CHECK (a > 0)); CREATE VIEW total AS SELECT ${sum};
+      PRAGMA ignore_check_constraints = ON; INSERT INTO t VALUES (0)`),
+  );
+  expect(earlier.query('SELECT * FROM total, t')).toEqual([150, 0]);
+  expect(earlier.reload().file.isChecked).toBe(false);
+
+  earlier.commit('INSERT INTO t VALUES (1)');
+
+  expect(earlier.reload().file.isChecked).toBe(true);
+});
+
+test.each([
+  ['new', () => new TestDatabase()],
+  [
+    'earlier',
+    () => new TestDatabase(createEarlierFile('CREATE VIRTUAL TABLE "a""b" USING fts5 (body)')),
+  ],
+])('deleting a row of a %s FTS5 table erases its words', (_age, createDatabase) => {
+  const search = createDatabase();
+  const create = 'CREATE VIRTUAL TABLE IF NOT EXISTS "a""b" USING fts5 (body)';
+  const insert = `INSERT INTO "a""b" VALUES ('agenda'), ('confidential')`;
+  search.query(`${create}; ${insert}`, 1);
+  search.database.rollBackSavepoint(1);
+  search.commit(`${create}; ${insert}`);
+  expect(search.copy.hasText('confidential')).toBe(true);
+
+  search.commit(`DELETE FROM "a""b" WHERE rowid = 2`);
+
+  expect(search.copy.hasText('confidential')).toBe(false);
+  expect(search.reload().query(`SELECT * FROM "a""b" ('agenda')`)).toEqual(['agenda']);
+});
+
+test.each(['DROP TABLE large', 'DELETE FROM large', 'DELETE FROM large WHERE rowid > 0'])(
+  '%s erases the content without logging its size',
+  (sql) => {
+    const notes = createNotes();
+    const fill = `
+      CREATE TABLE IF NOT EXISTS large (body);
+      INSERT INTO large SELECT 'secret' || hex(randomblob(1500 + rowid * 10)) FROM notes`;
+    notes.commit(fill);
+
+    const operations = notes.commit(sql);
+
+    const payloads = operations.flat().filter((field) => field instanceof Uint8Array);
+    expect(Buffer.concat(payloads).length).toBeLessThan(5 * PAGE_BYTES);
+    expect(notes.copy.hasText('secret')).toBe(false);
+    const reloaded = notes.reload();
+    reloaded.commit(fill);
+    expect(reloaded.reload().query('PRAGMA quick_check')).toEqual(['ok']);
+  },
+);
