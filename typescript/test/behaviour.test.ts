@@ -30,6 +30,8 @@ const SCENARIO_RESULTS: Record<string, unknown> = {
     functionError: containing('DataCloneError'),
     undefinedError: containing('TypeError'),
   },
+  ownDecodedMemory: Array(2).fill([8, 3, 5, 8]),
+  refuseHostObjects: { errors: Array(6).fill(containing('DataCloneError')), point: { x: 1 } },
   listKeys: {
     all: ['', 'a', 'b/1', 'b/2', 'b/3', 'b0', '\uffff', '😀'],
     prefix: ['b/1', 'b/2', 'b/3'],
@@ -94,6 +96,15 @@ const SCENARIO_RESULTS: Record<string, unknown> = {
   },
   rollBackStatistics: ['Error: rolled back', []],
   violateDeferredConstraint: { hasFailed: true, parents: '[]' },
+  limitRecursion: [
+    'no error',
+    containing('LIKE or GLOB pattern too complex'),
+    containing('Expression tree is too large (maximum depth 100)'),
+    containing('too many terms in compound SELECT'),
+  ],
+  switchForeignKeys: [1, 1, 0, 1, 0, 1],
+  quoteStrings: { value: 'text' },
+  dropLargeTable: '[[1,"ok"]]',
   resolveIds: {
     counts: Array(8).fill(2),
     areHexadecimal: true,

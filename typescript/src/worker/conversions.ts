@@ -12,9 +12,29 @@ export function viewAsBuffer(bytes: Uint8Array): Buffer {
   return Buffer.isBuffer(bytes) ? bytes : Buffer.from(bytes.buffer, bytes.byteOffset, bytes.length);
 }
 
-/** A small copy comes from Node's pool, so it should not be kept for long. */
+const POOL_BYTES = 8 << 10;
+export const MIN_UNPOOLED_BYTES = POOL_BYTES / 2;
+let pool = new ArrayBuffer(0);
+let poolOffset = 0;
+
+/**
+ * A small result shares its memory with other objects' data, so it must not reach the application,
+ * and should not be kept for long. Node's own pool is off for that reason.
+ */
+export function allocateBuffer(byteCount: number): Buffer {
+  if (byteCount >= MIN_UNPOOLED_BYTES) {
+    return Buffer.allocUnsafeSlow(byteCount);
+  }
+  if (poolOffset + byteCount > pool.byteLength) {
+    [pool, poolOffset] = [new ArrayBuffer(POOL_BYTES), 0];
+  }
+  poolOffset += byteCount;
+  return Buffer.from(pool, poolOffset - byteCount, byteCount);
+}
+
+/** The result is one of {@link allocateBuffer}. */
 export function copyToBuffer(bytes: Uint8Array): Buffer {
-  const copy = Buffer.allocUnsafe(bytes.length);
+  const copy = allocateBuffer(bytes.length);
   copy.set(bytes);
   return copy;
 }

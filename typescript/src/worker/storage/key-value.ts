@@ -1,4 +1,5 @@
 import { normalizeKey } from '../limits.js';
+import { registerHostClass } from './cloneable.js';
 import type { ObjectStore } from './object-store.js';
 import { compareKeys } from './sorted-entries.js';
 import { decodeValue, encodeValue, hasHeader } from './value-codec.js';
@@ -106,3 +107,5 @@ function* decodeEntries(entries: [string, Uint8Array][]): Generator<[string, unk
     yield [key, decodeValue(bytes)];
   }
 }
+
+registerHostClass(SyncKvStorage);

@@ -1,5 +1,5 @@
 import sortedBtree from 'sorted-btree';
-import { viewAsBuffer } from '../conversions.js';
+import { allocateBuffer, MIN_UNPOOLED_BYTES, viewAsBuffer } from '../conversions.js';
 
 /** Orders keys as their UTF-8 bytes, in which surrogates follow all other code units. */
 export function compareKeys(left: string, right: string): number {
@@ -16,9 +16,9 @@ type KeyTree = InstanceType<typeof sortedBtree.default<string, undefined>>;
 
 /**
  * A smaller value is kept as a Latin-1 string. An array of its own costs about 200 bytes more and
- * an allocation outside the heap, and one from Node's pool would retain the pool's whole block.
+ * an allocation outside the heap, and one from a pool would retain the pool's whole block.
  */
-const MIN_ARRAY_BYTES = Buffer.poolSize / 2;
+const MIN_ARRAY_BYTES = MIN_UNPOOLED_BYTES;
 
 /** A hash map. From the first listing on, it also maintains a tree of its keys. */
 export class SortedEntries {
@@ -28,7 +28,12 @@ export class SortedEntries {
   /** Nobody may modify the result. */
   get(key: string): Uint8Array | undefined {
     const value = this.#values.get(key);
-    return typeof value === 'string' ? Buffer.from(value, 'latin1') : value;
+    if (typeof value !== 'string') {
+      return value;
+    }
+    const bytes = allocateBuffer(value.length);
+    bytes.write(value, 'latin1');
+    return bytes;
   }
 
   set(key: string, value: Uint8Array): void {

@@ -3,12 +3,14 @@
  * Every other value is `HEADER`, a format byte and its encoding, as is an array that starts with
  * `HEADER`.
  */
-import { deserialize, DefaultSerializer } from 'node:v8';
-import { copyToBuffer, viewAsBuffer } from '../conversions.js';
+import { DefaultDeserializer, DefaultSerializer } from 'node:v8';
+import { allocateBuffer, copyToBuffer, viewAsBuffer } from '../conversions.js';
+import { checkCloneable, createDataCloneError } from './cloneable.js';
 
 const HEADER = Buffer.of(0xff, 0x00, 0x4a, 0x53);
 const UTF8_FORMAT = 1;
 const V8_FORMAT = 2;
+const V8_PREFIX = Buffer.of(...HEADER, V8_FORMAT);
 const PREFIX_BYTES = HEADER.length + 1;
 
 class ValueSerializer extends DefaultSerializer {
@@ -16,33 +18,56 @@ class ValueSerializer extends DefaultSerializer {
   readonly _getDataCloneError = createDataCloneError;
 }
 
-export function createDataCloneError(message: string): Error {
-  return new DOMException(message, 'DataCloneError');
+/** Node documents this hook, but its types omit it. */
+const NodeDeserializer = DefaultDeserializer as new (
+  bytes: Uint8Array,
+) => DefaultDeserializer & { _readHostObject(): ArrayBufferView };
+
+class ValueDeserializer extends NodeDeserializer {
+  /** Node returns a view of its input or of its pool. This one has a buffer of exactly its bytes. */
+  override _readHostObject(): ArrayBufferView {
+    const view = super._readHostObject();
+    const { buffer } = new Uint8Array(view.buffer, view.byteOffset, view.byteLength).slice();
+    return Buffer.isBuffer(view)
+      ? Buffer.from(buffer)
+      : (Reflect.construct(view.constructor, [buffer]) as ArrayBufferView);
+  }
 }
 
 export function hasHeader(bytes: Uint8Array): boolean {
   return bytes[0] === HEADER[0] && HEADER.equals(bytes.subarray(0, HEADER.length));
 }
 
-/** The result may come from Node's pool. */
-export function encodeValue(value: unknown, { isRawAllowed } = { isRawAllowed: true }): Uint8Array {
+export interface EncodingOptions {
+  readonly isRawAllowed?: boolean;
+  /** As on Cloudflare, storage keeps the fields of an application's class, and an RPC refuses it. */
+  readonly areInstancesAllowed?: boolean;
+}
+
+/** The result may be one of `allocateBuffer`. Throws a `DataCloneError` if it would lose data. */
+export function encodeValue(
+  value: unknown,
+  { isRawAllowed = true, areInstancesAllowed = true }: EncodingOptions = {},
+): Uint8Array {
   if (isRawAllowed && value instanceof Uint8Array && !hasHeader(value)) {
     return copyToBuffer(value);
   }
   if (typeof value === 'string' && value.isWellFormed()) {
-    const bytes = Buffer.allocUnsafe(PREFIX_BYTES + Buffer.byteLength(value));
+    const bytes = allocateBuffer(PREFIX_BYTES + Buffer.byteLength(value));
     bytes.set(HEADER);
     bytes[HEADER.length] = UTF8_FORMAT;
     bytes.write(value, PREFIX_BYTES);
     return bytes;
   }
+  checkCloneable(value, areInstancesAllowed);
   const serializer = new ValueSerializer();
-  serializer.writeRawBytes(Buffer.of(...HEADER, V8_FORMAT));
+  serializer.writeRawBytes(V8_PREFIX);
   serializer.writeHeader();
   serializer.writeValue(value);
   return serializer.releaseBuffer();
 }
 
+/** The result shares no memory with `bytes` or any other value. */
 export function decodeValue(bytes: Uint8Array): unknown {
   if (!hasHeader(bytes)) {
     return new Uint8Array(bytes);
@@ -52,8 +77,9 @@ export function decodeValue(bytes: Uint8Array): unknown {
     return viewAsBuffer(bytes).toString('utf8', PREFIX_BYTES);
   }
   if (format === V8_FORMAT) {
-    // The typed arrays of the result are views of this copy.
-    return deserialize(new Uint8Array(bytes.subarray(PREFIX_BYTES)));
+    const deserializer = new ValueDeserializer(bytes.subarray(PREFIX_BYTES));
+    deserializer.readHeader();
+    return deserializer.readValue();
   }
   throw new Error(`a stored value has the unknown format ${String(format)}`);
 }

@@ -1,6 +1,7 @@
 import { callAsPromise, convertToString } from '../conversions.js';
 import { getCurrentSection, runGatedIo } from '../input-gate.js';
 import type { BufferedRequest, BufferedResponse, ObjectAddress } from '../protocol.js';
+import { registerHostClass } from '../storage/cloneable.js';
 import { bufferRequest, createResponse, Request } from '../web/http.js';
 import { DurableObjectId } from './object-id.js';
 import { decodeRpcResponse, encodeRpcRequest } from './rpc.js';
@@ -85,3 +86,5 @@ export class DurableObjectNamespace {
     throw new Error('Tenure does not support jurisdictions: objects live where the nodes do');
   }
 }
+
+registerHostClass(DurableObjectNamespace);

@@ -5,21 +5,37 @@
  * |---|---|---|
  * | From a name | its UTF-8, padded to 32 with 0xff | the name; after `~~` if it is empty or starts with `~` |
  * | Unique, or from a longer name | 0xfe, 23 random or hashed bytes, a checksum of 8 | `~` and the bytes in hexadecimal |
+ * | Of any other name that a client or an operator uses | 0xfd and its UTF-8, padded | that name, which starts with `~` |
  *
- * Neither 0xfe nor 0xff occurs in UTF-8.
+ * None of 0xfd, 0xfe and 0xff occurs in UTF-8. Invariant: two objects of a type differ in their ids'
+ * bytes, and in their ids' `name` if they have one.
  */
 import { isUtf8 } from 'node:buffer';
 import { createHash, randomBytes } from 'node:crypto';
 import { MAX_NAME_BYTES } from '../limits.js';
+import { registerHostClass } from '../storage/cloneable.js';
 
 const ID_BYTES = 32;
 const CHECKSUM_BYTES = 8;
 const SEED_BYTES = ID_BYTES - CHECKSUM_BYTES - 1;
-const [UNIQUE_MARKER, PADDING] = [0xfe, 0xff];
+const [LITERAL_MARKER, UNIQUE_MARKER, PADDING] = [0xfd, 0xfe, 0xff];
 const [UNIQUE_PREFIX, ESCAPE_PREFIX] = ['~', '~~'];
 
 function hashBytes(...parts: (string | Uint8Array)[]): Buffer {
   return parts.reduce((hash, part) => hash.update(part), createHash('sha256')).digest();
+}
+
+function escapeName(name: string): string {
+  return name === '' || name.startsWith(UNIQUE_PREFIX) ? ESCAPE_PREFIX + name : name;
+}
+
+function createUniqueName(type: string, seed: Buffer): string {
+  const body = Buffer.of(UNIQUE_MARKER, ...seed.subarray(0, SEED_BYTES));
+  return UNIQUE_PREFIX + Buffer.concat([body, hashBytes(type, body)], ID_BYTES).toString('hex');
+}
+
+function formatPadded(bytes: Buffer): string {
+  return bytes.toString('hex').padEnd(2 * ID_BYTES, PADDING.toString(16));
 }
 
 export class DurableObjectId {
@@ -30,11 +46,10 @@ export class DurableObjectId {
   constructor(type: string, objectName: string) {
     this.#type = type;
     this.#objectName = objectName;
-    if (objectName.startsWith(ESCAPE_PREFIX)) {
-      this.name = objectName.slice(ESCAPE_PREFIX.length);
-    } else if (!objectName.startsWith(UNIQUE_PREFIX)) {
-      this.name = objectName;
-    }
+    const name = objectName.startsWith(ESCAPE_PREFIX)
+      ? objectName.slice(ESCAPE_PREFIX.length)
+      : objectName;
+    this.name = escapeName(name) === objectName ? name : undefined;
   }
 
   static getAddress(id: DurableObjectId): { type: string; name: string } {
@@ -42,24 +57,27 @@ export class DurableObjectId {
   }
 
   static fromName(type: string, name: string): DurableObjectId {
-    const objectName = name === '' || name.startsWith(UNIQUE_PREFIX) ? ESCAPE_PREFIX + name : name;
+    const objectName = escapeName(name);
     return Buffer.byteLength(objectName) > MAX_NAME_BYTES
       ? DurableObjectId.createUnique(type, hashBytes(name))
       : new DurableObjectId(type, objectName);
   }
 
   static createUnique(type: string, seed: Buffer = randomBytes(SEED_BYTES)): DurableObjectId {
-    const body = Buffer.of(UNIQUE_MARKER, ...seed.subarray(0, SEED_BYTES));
-    const bytes = Buffer.concat([body, hashBytes(type, body)], ID_BYTES);
-    return new DurableObjectId(type, UNIQUE_PREFIX + bytes.toString('hex'));
+    return new DurableObjectId(type, createUniqueName(type, seed));
   }
 
   static parse(type: string, text: string): DurableObjectId {
     const bytes = Buffer.from(text, 'hex');
     const name = bytes.includes(PADDING) ? bytes.subarray(0, bytes.indexOf(PADDING)) : bytes;
-    const id = isUtf8(name)
-      ? DurableObjectId.fromName(type, name.toString())
-      : DurableObjectId.createUnique(type, bytes.subarray(1));
+    let id: DurableObjectId;
+    if (bytes[0] === LITERAL_MARKER) {
+      id = new DurableObjectId(type, name.toString('utf8', 1));
+    } else if (isUtf8(name)) {
+      id = DurableObjectId.fromName(type, name.toString());
+    } else {
+      id = DurableObjectId.createUnique(type, bytes.subarray(1));
+    }
     if (id.toString() !== text.toLowerCase()) {
       throw new TypeError(`Invalid Durable Object ID: it is not an id of the type ${type}`);
     }
@@ -71,11 +89,15 @@ export class DurableObjectId {
   }
 
   toString(): string {
-    if (this.name === undefined) {
-      return this.#objectName.slice(UNIQUE_PREFIX.length);
+    if (this.name !== undefined) {
+      return formatPadded(Buffer.from(this.name));
     }
-    return Buffer.from(this.name)
-      .toString('hex')
-      .padEnd(2 * ID_BYTES, PADDING.toString(16));
+    const digits = this.#objectName.slice(UNIQUE_PREFIX.length);
+    const seed = Buffer.from(digits, 'hex').subarray(1);
+    return seed.length === ID_BYTES - 1 && createUniqueName(this.#type, seed) === this.#objectName
+      ? digits
+      : formatPadded(Buffer.of(LITERAL_MARKER, ...Buffer.from(this.#objectName)));
   }
 }
+
+registerHostClass(DurableObjectId);

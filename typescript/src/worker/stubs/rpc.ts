@@ -1,9 +1,8 @@
 /** An RPC is a request whose `url` names a member, and whose body is its arguments, or null to read it. */
-import { types } from 'node:util';
 import { checkSize, MAX_PAYLOAD_BYTES, MAX_RESPONSE_BYTES } from '../limits.js';
 import { DurableObject } from '../modules/cloudflare-workers.js';
 import type { BufferedRequest, BufferedResponse } from '../protocol.js';
-import { createDataCloneError, decodeValue, encodeValue } from '../storage/value-codec.js';
+import { decodeValue, encodeValue } from '../storage/value-codec.js';
 
 type Outcome = { value: unknown } | { error: unknown; properties: object };
 
@@ -11,29 +10,9 @@ type Outcome = { value: unknown } | { error: unknown; properties: object };
 const RESERVED_NAMES = new Set(
   `alarm connect constructor dup fetch webSocketClose webSocketError webSocketMessage`.split(' '),
 );
-const CLONED_CLASSES = [Date, RegExp, Error, ArrayBuffer];
-
-/** V8 would silently turn an instance of any other class, such as `Request`, into a plain object. */
-function checkCloneable(value: unknown, visited = new Set<unknown>()): void {
-  if (typeof value !== 'object' || value === null || visited.has(value)) {
-    return;
-  }
-  visited.add(value);
-  const prototype: unknown = Object.getPrototypeOf(value);
-  if (Array.isArray(value) || types.isMap(value) || types.isSet(value)) {
-    for (const element of value) {
-      checkCloneable(element, visited);
-    }
-  } else if (prototype === Object.prototype || prototype === null) {
-    Object.values(value).forEach((element) => checkCloneable(element, visited));
-  } else if (!ArrayBuffer.isView(value) && !CLONED_CLASSES.some((type) => value instanceof type)) {
-    throw createDataCloneError(`an RPC cannot pass an instance of ${value.constructor.name}`);
-  }
-}
 
 function encodeRpcValue(subject: string, value: unknown, maxBytes: number): Uint8Array {
-  checkCloneable(value);
-  const bytes = encodeValue(value);
+  const bytes = encodeValue(value, { areInstancesAllowed: false });
   checkSize(subject, bytes, maxBytes);
   return bytes;
 }
@@ -67,14 +46,25 @@ function callMember(target: object, member: string, parameters: unknown[] | null
   return parameters === null ? value : Reflect.apply(value as () => unknown, target, parameters);
 }
 
+function isEncodable(value: unknown): boolean {
+  try {
+    encodeValue(value);
+    return true;
+  } catch {
+    return false;
+  }
+}
+
+/** Omits the parts of `error` that cannot be passed. */
 function encodeError(error: unknown): Uint8Array {
   if (!(error instanceof Error)) {
-    return encodeValue({ error, properties: {} });
+    const cloned = isEncodable(error) ? error : new Error('the method threw an uncloneable value');
+    return encodeValue({ error: cloned, properties: {} });
   }
-  const primitives = Object.entries(error).filter(([, value]) => Object(value) !== value);
-  // V8 does not clone a DOMException as an error.
-  const cloned = error instanceof DOMException ? new Error(error.message) : error;
-  const properties = { ...Object.fromEntries(primitives), name: error.name };
+  const entries = Object.entries(error).filter(([, value]) => isEncodable(value));
+  // As with a DOMException, or a cause that is a Response.
+  const cloned = isEncodable(error) ? error : new Error(error.message);
+  const properties = { ...Object.fromEntries(entries), name: error.name };
   return encodeValue({ error: cloned, properties });
 }
 

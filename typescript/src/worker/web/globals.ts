@@ -30,6 +30,8 @@ function gateCryptography(): void {
 }
 
 export function installGlobals(): void {
+  // As on Cloudflare, `Buffer.from(text).buffer` then has no data of other objects.
+  Buffer.poolSize = 0;
   gateCryptography();
   const globals = {
     self: globalThis,

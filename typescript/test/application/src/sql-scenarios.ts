@@ -119,3 +119,59 @@ export const violateDeferredConstraint: Scenario = async (_ctx, env) => {
   const parents = await env.TARGET.get(target.id).runSql('SELECT * FROM parent');
   return { hasFailed: error !== 'no error', parents };
 };
+
+export const limitRecursion: Scenario = ({ storage: { sql } }) =>
+  Promise.all(
+    [
+      `SELECT 'a' LIKE '${'%'.repeat(50)}'`,
+      `SELECT 'a' LIKE '${'%'.repeat(51)}'`,
+      `SELECT 1${' + 1'.repeat(100)}`,
+      `SELECT 1${' UNION SELECT 1'.repeat(500)}`,
+    ].map((statement) => captureError(() => sql.exec(statement).toArray())),
+  );
+
+/** `foreign_keys` changes only before the first write, and outside `transactionSync`. */
+export const switchForeignKeys: Scenario = async ({ storage }) => {
+  const { sql } = storage;
+  const states: unknown[] = [];
+  const recordState = async () => {
+    await storage.sync();
+    states.push(sql.exec('PRAGMA foreign_keys').one().foreign_keys);
+  };
+  storage.transactionSync(() => {
+    sql.exec('PRAGMA foreign_keys = OFF');
+    sql.exec(
+      'CREATE TABLE parent (id INTEGER PRIMARY KEY); CREATE TABLE child (id REFERENCES parent)',
+    );
+    sql.exec('PRAGMA foreign_keys = ON');
+  });
+  await recordState();
+  storage.kv.put('key', 1);
+  sql.exec('PRAGMA foreign_keys = OFF');
+  await recordState();
+  for (const value of ['OFF', 'ON', 'OFF', 'ON']) {
+    sql.exec('SELECT * FROM parent').toArray();
+    sql.exec(`PRAGMA foreign_keys = ${value}`);
+    await recordState();
+  }
+  storage.transactionSync(() => {
+    sql.exec('PRAGMA defer_foreign_keys = ON');
+    sql.exec('SELECT * FROM parent').toArray();
+    sql.exec('INSERT INTO child VALUES (1); INSERT INTO parent VALUES (1)');
+  });
+  return states;
+};
+
+export const quoteStrings: Scenario = ({ storage: { sql } }) =>
+  sql.exec('CREATE TABLE t (a DEFAULT "x" CHECK (a != "y")); SELECT "text" AS value').one();
+
+export const dropLargeTable: Scenario = async (_ctx, env) => {
+  const target = createTarget(env);
+  await target.runSql('CREATE TABLE large (a); CREATE TABLE kept (a); INSERT INTO kept VALUES (1)');
+  for (let megabyteCount = 0; megabyteCount < 16; megabyteCount++) {
+    await target.runSql('INSERT INTO large VALUES (randomblob(1000000))');
+  }
+  await target.runSql('DROP TABLE large');
+  await captureError(() => target.writeAndAbort());
+  return env.TARGET.get(target.id).runSql('SELECT * FROM kept, pragma_quick_check');
+};

@@ -1,4 +1,4 @@
-import { captureError, type Scenario } from './environment.js';
+import { captureError, createTarget, type Scenario } from './environment.js';
 
 export const cloneValues: Scenario = async ({ storage }) => {
   const bytes = Uint8Array.of(1, 2);
@@ -101,4 +101,42 @@ export const deleteAll: Scenario = async ({ storage }) => {
     alarm: await storage.getAlarm(),
     tableError: await captureError(() => storage.sql.exec('SELECT * FROM old')),
   };
+};
+
+export const ownDecodedMemory: Scenario = async ({ storage }, env) => {
+  const value = {
+    floats: Float32Array.of(1, 2),
+    unaligned: 'odd',
+    bytes: Uint8Array.of(1, 2, 3),
+    view: new DataView(new ArrayBuffer(5)),
+    words: BigInt64Array.of(7n),
+  };
+  await storage.put({ other: 'text of another key', value });
+  const copies = [await storage.get('value'), await createTarget(env).returnValue(value)];
+  return (copies as (typeof value)[]).map(({ floats, bytes, view, words }) =>
+    [floats, bytes, view, words].map(({ buffer }) => buffer.byteLength),
+  );
+};
+
+export const refuseHostObjects: Scenario = async ({ storage, id }, env) => {
+  class Point {
+    readonly x: unknown;
+
+    constructor(x: unknown) {
+      this.x = x;
+    }
+  }
+  const errors = [];
+  for (const value of [
+    new URL('https://example.com/'),
+    [new URLSearchParams('a=b')],
+    new Map([[1, new Set([id])]]),
+    new Point(new TextEncoder()),
+    { namespace: env.TARGET },
+    storage.sql.exec('SELECT 1'),
+  ]) {
+    errors.push(await captureError(() => storage.put('key', value)));
+  }
+  await storage.put('key', new Point(1));
+  return { errors, point: await storage.get('key') };
 };

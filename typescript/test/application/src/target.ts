@@ -42,6 +42,10 @@ export class Target extends DurableObject<Env> {
       .join();
   }
 
+  returnValue(value: unknown): object {
+    return value as object;
+  }
+
   append(value: unknown): void {
     this.#log.push(value);
   }
