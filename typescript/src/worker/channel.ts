@@ -62,13 +62,15 @@ export class Channel {
   }
 
   /** Throws, and sends nothing, if the commit does not fit in a frame. */
-  sendCommit({ g, sequence, event, ops, results, wantsRelease, isBusy }: Commit): void {
+  sendCommit(commit: Commit): void {
+    const { g, sequence, event, principal, ops, results, wantsRelease, isBusy } = commit;
     const [partCount, blobBytes] = [this.#blobParts.length, this.#blobBytes];
     const json = JSON.stringify({
       t: 'commit',
       g,
       sequence,
       event,
+      principal,
       ops: ops.map((operation) =>
         operation.map((field) => (field instanceof Uint8Array ? this.#addBytes(field) : field)),
       ),

@@ -9,6 +9,8 @@ export const MAX_QUERY_REPLY_BYTES = 8 << 20;
 export const MAX_RESPONSE_BYTES = 60 << 20;
 export const MAX_ATTACHMENT_BYTES = 16 << 10;
 export const MAX_PRESENCE_BYTES = 4 << 10;
+/** In UTF-16 code units. The node stores a failure in a header of limited size. */
+export const MAX_ERROR_LENGTH = 2048;
 export const MAX_TAG_COUNT = 32;
 export const MAX_FRAME_BYTES = 64 << 20;
 

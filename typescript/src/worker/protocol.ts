@@ -123,6 +123,7 @@ export type HostMessage =
   | { t: 'invoked'; id: number; response?: WireResponse; failure?: Failure }
   | { t: 'load'; g: number; entries: [string, Bytes][] }
   | ({ t: 'event'; g: number } & ObjectEvent)
+  | { t: 'principal'; g: number; socket: number; principal: Principal }
   | { t: 'released'; g: number; sequence: number }
   | { t: 'read'; id: number; g: number; socket: number; byteCount: number }
   | { t: 'limit'; byteCount: number }
@@ -160,6 +161,8 @@ export interface Commit {
   g: number;
   sequence: number;
   event: number | undefined;
+  /** Without `event`: the name of the principal whose event has started the code. */
+  principal?: string;
   ops: Operation[];
   results: Result[];
   wantsRelease: boolean;

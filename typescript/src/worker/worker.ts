@@ -111,6 +111,8 @@ class Worker {
     switch (message.t) {
       case 'event':
         return this.#instances.get(message.g)?.enqueueEvent(message, blob);
+      case 'principal':
+        return this.#instances.get(message.g)?.updatePrincipal(message.socket, message.principal);
       case 'released':
         return this.#instances.get(message.g)?.committer.handleRelease(message.sequence);
       case 'read': {

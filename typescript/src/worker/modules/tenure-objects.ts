@@ -8,6 +8,8 @@ import { DurableObjectId } from '../stubs/object-id.js';
 import { DurableObject } from './cloudflare-workers.js';
 
 const CODE_PATTERN = /^[a-z0-9_]{1,64}$/;
+/** The most that an entry of the outbox adds to its target and payload. */
+const DELIVERY_OVERHEAD_BYTES = 64;
 
 export class RefusedError extends Error {
   override readonly name = 'RefusedError';
@@ -54,9 +56,10 @@ export function appendValue(state: DurableObjectState, key: string, data: unknow
 export function deliver(state: DurableObjectState, target: DurableObjectId, data: unknown): void {
   const { type, name } = DurableObjectId.getAddress(target);
   const payload = copyPayload('the delivery', data);
-  DurableObjectState.getParts(state).emitOperation(['deliver', type, name, payload]);
+  const byteCount = payload.length + Buffer.byteLength(type + name) + DELIVERY_OVERHEAD_BYTES;
+  DurableObjectState.getParts(state).store.addWrite(['deliver', type, name, payload], byteCount);
 }
 
 export function deleteObject(state: DurableObjectState): void {
-  DurableObjectState.getParts(state).emitOperation(['deleteObject']);
+  DurableObjectState.getParts(state).store.addWrite(['deleteObject'], 0);
 }

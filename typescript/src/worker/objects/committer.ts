@@ -1,9 +1,16 @@
 import { setImmediate } from 'node:timers';
 import type { Channel } from '../channel.js';
 import { describeError } from '../conversions.js';
-import { runOutsideObject, type GateOwner } from '../input-gate.js';
+import {
+  getCurrentContext,
+  InputGate,
+  runOutsideObject,
+  type GateOwner,
+  type Origin,
+} from '../input-gate.js';
+import { MAX_ERROR_LENGTH } from '../limits.js';
 import { forgetSuspect, recordTaskEnd, recordTaskStart, type Suspect } from '../memory-guard.js';
-import type { Operation, Result } from '../protocol.js';
+import type { Commit, Failure, Result } from '../protocol.js';
 import { ObjectStore } from '../storage/object-store.js';
 import { recordRunningGeneration } from '../watchdog.js';
 import { LargeMessages } from './large-messages.js';
@@ -13,16 +20,19 @@ interface ReleaseWaiter {
   readonly resolve: () => void;
 }
 
+const HANDLER_FAILURE: Failure = { code: 'handler_failed', message: 'the handler threw' };
+
 /** Decides at the end of an event's task whether its changes stay. */
 export type EventFinisher = () => void;
 
 /**
  * Turns an instance's writes and output into commits.
  *
- * Invariants: a commit is made only between macrotasks, so it holds whole ones. Each event has one
+ * Invariants: a commit is made only between macrotasks, so it holds whole tasks. Each event has one
  * commit, which holds nothing from before its task. Nothing is sent after {@link close}.
  */
 export class Committer implements GateOwner, Suspect {
+  readonly gate = new InputGate(this);
   readonly store: ObjectStore;
   readonly generation: number;
   readonly #channel: Channel;
@@ -30,7 +40,8 @@ export class Committer implements GateOwner, Suspect {
   readonly #largeMessages = new LargeMessages();
   readonly #retentions = new Set<{ readonly cancel: (() => void) | undefined }>();
   #releaseWaiters: ReleaseWaiter[] = [];
-  #effects: Operation[] = [];
+  /** That of the code whose writes the next commit has. */
+  #origin: Origin | undefined;
   #results: Result[] = [];
   #event: { readonly id: number; readonly finish: EventFinisher | undefined } | undefined;
   #lastSequence = 0;
@@ -48,20 +59,41 @@ export class Committer implements GateOwner, Suspect {
     this.generation = generation;
     this.#channel = channel;
     this.#onClose = onClose;
-    this.store = new ObjectStore(this, state.entries, state.alarm);
+    this.store = new ObjectStore(
+      {
+        prepareRead: () => this.#prepareRead(),
+        prepareWrite: () => this.#prepareWrite(),
+        abort: (error) => this.failTransaction(error),
+      },
+      state.entries,
+      state.alarm,
+    );
   }
 
   get isClosed(): boolean {
     return this.#closeReason !== undefined;
   }
 
-  startTask(): void {
+  startTask(origin: Origin): void {
     if (this.#isCommitScheduled) {
       this.#commit();
     }
     this.#isTaskRunning = true;
+    // A transaction that spans tasks belongs to the first.
+    this.#origin ??= origin;
+    this.resumeTask();
+  }
+
+  resumeTask(): void {
     recordRunningGeneration(this.generation);
     recordTaskStart();
+  }
+
+  suspendTask(): void {
+    recordRunningGeneration(0);
+    if (!this.isClosed) {
+      recordTaskEnd(this);
+    }
   }
 
   /** Makes the running task the one of event `id`. */
@@ -70,37 +102,12 @@ export class Committer implements GateOwner, Suspect {
   }
 
   finishTask(): void {
-    this.#event?.finish?.();
+    if (!this.isClosed) {
+      this.#event?.finish?.();
+    }
     this.#commit();
     this.#isTaskRunning = false;
-    recordRunningGeneration(0);
-    if (!this.isClosed) {
-      recordTaskEnd(this);
-    }
-  }
-
-  prepareWrite(): void {
-    if (this.#closeReason !== undefined) {
-      throw new Error(`this instance of the object has ended: ${this.#closeReason}`);
-    }
-    this.#scheduleCommit();
-  }
-
-  emitOperation(operation: Operation): void {
-    this.prepareWrite();
-    const last = this.#effects.at(-1);
-    // A loop over the sockets repeats one message, which the node then copies and counts once.
-    if (operation[0] === 'send' && last?.[0] === 'send' && last[2] === operation[2]) {
-      const socketIds = typeof last[1] === 'number' ? (last[1] = [last[1]]) : last[1];
-      socketIds.push(...[operation[1]].flat());
-    } else {
-      this.#effects.push(operation);
-    }
-  }
-
-  /** Drops the operations of the running event, other than those of the store. */
-  dropEffects(): void {
-    this.#effects = [];
+    this.suspendTask();
   }
 
   readFragment(socketId: number, byteCount: number): Uint8Array | undefined {
@@ -113,6 +120,7 @@ export class Committer implements GateOwner, Suspect {
   }
 
   addResult(result: Result): void {
+    this.gate.recordAccess();
     this.#results.push(result);
     this.#scheduleCommit();
   }
@@ -143,24 +151,19 @@ export class Committer implements GateOwner, Suspect {
     }
   }
 
-  /** Commits the running event, and leaves the waiting ones to a new instance. */
-  abortAfterCommit(error: unknown): void {
-    this.#commit();
-    this.abort(error, true);
+  /** Drops what is not committed, and makes the node start a new instance without the sockets. */
+  abort(error: unknown): void {
+    this.#endInstance(error, HANDLER_FAILURE, false);
   }
 
-  /** Drops what is not committed, and makes the node start a new instance. */
-  abort(error: unknown, repeatsEvents = false): void {
-    if (!this.isClosed) {
-      const message = describeError(error);
-      this.close(message);
-      console.error('An object was reset:', error);
-      this.#channel.sendMessage({ t: 'abort', g: this.generation, message, repeatsEvents });
-    }
+  /** Like {@link abort}, but if a handler is the cause, the other events run in the next instance. */
+  failTransaction(error: unknown, failure = HANDLER_FAILURE): void {
+    this.#endInstance(error, failure, this.#event?.finish !== undefined);
   }
 
   close(reason: string): void {
     this.#closeReason = reason;
+    this.gate.close();
     this.#onClose();
     this.store.close();
     this.#largeMessages.close();
@@ -169,25 +172,51 @@ export class Committer implements GateOwner, Suspect {
     this.#retentions.forEach(({ cancel }) => cancel?.());
   }
 
-  /** Code can also continue outside a task, for example after the I/O of a Node.js module. */
+  #prepareRead(): void {
+    if (this.#closeReason !== undefined) {
+      throw new Error(`this instance of the object has ended: ${this.#closeReason}`);
+    }
+    this.gate.recordAccess();
+  }
+
+  #prepareWrite(): void {
+    this.#prepareRead();
+    this.#origin ??= getCurrentContext()?.origin;
+    this.#scheduleCommit();
+  }
+
+  /** The callback of a Node.js module runs outside a task. */
   #scheduleCommit(): void {
     if (!this.#isTaskRunning && !this.#isCommitScheduled) {
       this.#isCommitScheduled = true;
       runOutsideObject(() =>
         setImmediate(() => {
           this.#isCommitScheduled = false;
-          this.#commit();
+          if (!this.#isTaskRunning) {
+            this.#commit();
+          }
         }),
       );
     }
   }
 
-  #takeOperations(): Operation[] {
-    const operations = this.store.takeOperations();
-    for (const effect of this.#effects.splice(0)) {
-      operations.push(...this.#largeMessages.convertOperation(effect));
+  /** The running handler is rejected with `failure`, or its sender would repeat it without end. */
+  #endInstance(error: unknown, failure: Failure, repeatsEvents: boolean): void {
+    if (this.isClosed) {
+      return;
     }
-    return operations;
+    if (this.#event?.finish !== undefined) {
+      const event = this.#event.id;
+      this.#sendCommit({ event, ops: [], results: [{ event, failure }], wantsRelease: false });
+    }
+    const message = describeError(error).slice(0, MAX_ERROR_LENGTH).toWellFormed();
+    this.close(message);
+    console.error('An object was reset:', error);
+    this.#channel.sendMessage({ t: 'abort', g: this.generation, message, repeatsEvents });
+  }
+
+  get #isBusy(): boolean {
+    return this.#retentions.size > 0 || !this.#largeMessages.isEmpty;
   }
 
   #commit(): void {
@@ -197,22 +226,29 @@ export class Committer implements GateOwner, Suspect {
     try {
       // An asynchronous transaction holds back everything but the releases of earlier commits.
       const isHeld = this.store.hasSavepoint;
-      const ops = isHeld ? [] : this.#takeOperations();
+      const ops = isHeld ? [] : this.#largeMessages.convertOperations(this.store.takeOperations());
       const results = isHeld ? [] : this.#results.splice(0);
-      const event = this.#event?.id;
-      const sequence = this.#lastSequence + 1;
-      const wantsRelease = this.#releaseWaiters.at(-1)?.sequence === sequence;
-      const isBusy = this.#retentions.size > 0 || !this.#largeMessages.isEmpty;
+      const { eventId, principalName } = this.#origin ?? {};
+      // The last writes of a request commit with its result, which follows even a deletion.
+      const event = this.#event?.id ?? results.find((result) => result.event === eventId)?.event;
+      const wantsRelease = this.#releaseWaiters.at(-1)?.sequence === this.#lastSequence + 1;
       const hasContent = event !== undefined || ops.length > 0 || results.length > 0;
-      if (hasContent || wantsRelease || isBusy !== this.#wasBusy) {
-        const g = this.generation;
-        this.#channel.sendCommit({ g, sequence, event, ops, results, wantsRelease, isBusy });
-        this.#lastSequence = sequence;
-        this.#wasBusy = isBusy;
-        this.#event = undefined;
+      if (hasContent || wantsRelease || this.#isBusy !== this.#wasBusy) {
+        const principal = event === undefined ? principalName : undefined;
+        this.#sendCommit({ event, principal, ops, results, wantsRelease });
       }
+      this.#origin = isHeld ? this.#origin : undefined;
     } catch (error) {
-      this.abort(error);
+      this.failTransaction(error);
     }
+  }
+
+  #sendCommit(content: Omit<Commit, 'g' | 'sequence' | 'isBusy'>): void {
+    const { event, principal, ops, results, wantsRelease } = content;
+    const [g, sequence, isBusy] = [this.generation, this.#lastSequence + 1, this.#isBusy];
+    this.#channel.sendCommit({ g, sequence, event, principal, ops, results, wantsRelease, isBusy });
+    this.#lastSequence = sequence;
+    this.#wasBusy = isBusy;
+    this.#event = undefined;
   }
 }

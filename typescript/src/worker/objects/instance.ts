@@ -1,7 +1,7 @@
 import type { Channel, FrameBlob } from '../channel.js';
 import { callAsPromise, describeError } from '../conversions.js';
-import { InputGate } from '../input-gate.js';
-import { MAX_QUERY_REPLY_BYTES, MAX_REPLY_BYTES } from '../limits.js';
+import { ANONYMOUS_NAME, type InputGate, type Origin, type Section } from '../input-gate.js';
+import { MAX_ERROR_LENGTH, MAX_QUERY_REPLY_BYTES, MAX_REPLY_BYTES } from '../limits.js';
 import { env } from '../modules/cloudflare-workers.js';
 import { RefusedError, TenureObject } from '../modules/tenure-objects.js';
 import type {
@@ -12,6 +12,7 @@ import type {
   Failure,
   ObjectEvent,
   Operation,
+  Principal,
   Result,
   TransactionalEvent,
   WireSocket,
@@ -27,6 +28,7 @@ import { PlainSockets, type CloseFrame } from './plain-sockets.js';
 
 export type ObjectClass = new (state: DurableObjectState, env: unknown) => object;
 type Handler = (...parameters: unknown[]) => unknown;
+type HandlerEvent = TransactionalEvent & { id: number };
 type Outcome = { readonly reply: Uint8Array | undefined } | { readonly error: unknown };
 
 export interface InstanceOptions {
@@ -39,7 +41,7 @@ export interface InstanceOptions {
   readonly onClose: () => void;
 }
 
-const ANONYMOUS = Object.freeze({ name: 'anonymous', claims: Object.freeze({}) });
+const ANONYMOUS = Object.freeze({ name: ANONYMOUS_NAME, claims: Object.freeze({}) });
 const TRANSACTIONAL_HANDLERS = { send: 'onMessage', query: 'onQuery' } as const;
 
 /** One instance of an application's class, from its activation until it is discarded or aborted. */
@@ -52,7 +54,7 @@ export class Instance implements InstanceParts {
   readonly connections = new Map<number, Connection>();
   readonly #state: DurableObjectState;
   #object: object = {};
-  #undoActions: (() => void)[] | undefined;
+  readonly #principalNamesBySocket = new Map<number, string>();
   readonly #closeFrames = new Map<number, CloseFrame>();
   #lastAlarm: Promise<unknown> = Promise.resolve();
 
@@ -63,12 +65,9 @@ export class Instance implements InstanceParts {
       activation.g,
       channel,
       { entries, alarm: activation.alarm },
-      () => {
-        this.gate.close();
-        options.onClose();
-      },
+      options.onClose,
     );
-    this.gate = new InputGate(this.committer);
+    this.gate = this.committer.gate;
     this.store = this.committer.store;
     this.plainSockets = new PlainSockets(this, this.committer, (name, ...parameters) =>
       this.#notifyHandler(name, ...parameters),
@@ -76,25 +75,36 @@ export class Instance implements InstanceParts {
     activation.sockets.forEach((socket) => this.#restoreSocket(socket, blob));
     const hasAlarmHandler = 'alarm' in (objectClass.prototype as object);
     this.#state = new DurableObjectState(this, { hasAlarmHandler, isAlarmDeletedWithAll });
-    this.gate.enqueueTask(() => {
+    this.gate.enqueueEvent(() => {
       try {
         this.#object = new objectClass(this.#state, env);
       } catch (error) {
         this.committer.abort(error);
       }
-    });
+    }, {});
   }
 
   emitOperation(operation: Operation): void {
-    this.committer.emitOperation(operation);
+    this.store.addOutput(operation);
   }
 
   addUndoAction(undo: () => void): void {
-    this.#undoActions?.push(undo);
+    this.store.addUndoAction(undo);
+  }
+
+  /** Waits for the earlier events, which have the earlier principal. */
+  updatePrincipal(socketId: number, principal: Principal): void {
+    this.gate.enqueueEvent(() => {
+      const connection = this.connections.get(socketId);
+      if (connection !== undefined) {
+        connection.principal = principal;
+      }
+    }, {});
   }
 
   enqueueEvent(event: ObjectEvent, blob: FrameBlob): void {
-    this.gate.enqueueTask(() => {
+    const origin = { eventId: event.id, principalName: this.#findPrincipalName(event) };
+    this.gate.enqueueEvent(() => {
       switch (event.kind) {
         case 'open':
         case 'send':
@@ -102,7 +112,7 @@ export class Instance implements InstanceParts {
         case 'restore':
         case 'lost':
         case 'delivery': {
-          this.#runTransaction(event.id, event, blob);
+          this.gate.runHandler((section) => this.#runTransaction(event, blob, section), origin);
           return;
         }
         case 'request':
@@ -117,7 +127,20 @@ export class Instance implements InstanceParts {
             return;
           }
       }
-    });
+    }, origin);
+  }
+
+  #findPrincipalName(event: ObjectEvent): Origin['principalName'] {
+    if (event.kind === 'request' || event.kind === 'send' || event.kind === 'query') {
+      return event.principal?.name ?? ANONYMOUS_NAME;
+    } else if (event.kind === 'message') {
+      return this.#principalNamesBySocket.get(event.socket);
+    } else if (event.kind === 'attach') {
+      this.#principalNamesBySocket.set(event.socket.id, event.socket.principal.name);
+    }
+    return 'socket' in event && typeof event.socket === 'object'
+      ? event.socket.principal.name
+      : undefined;
   }
 
   #handleEvent(id: number, event: AsynchronousEvent, blob: FrameBlob): void {
@@ -179,6 +202,7 @@ export class Instance implements InstanceParts {
     }
     const frame = this.#closeFrames.get(socket.id) ?? event;
     this.#closeFrames.delete(socket.id);
+    this.#principalNamesBySocket.delete(socket.id);
     this.committer.dropLargeMessages(socket.id);
     this.plainSockets.handleClose(socket.id, isSilent ? undefined : frame);
     const connection = this.#removeConnection(socket.id);
@@ -190,6 +214,7 @@ export class Instance implements InstanceParts {
   #restoreSocket(socket: WireSocket, blob: FrameBlob): void {
     const attachment = blob.copyBytes(socket.attachment);
     if (socket.isPlain) {
+      this.#principalNamesBySocket.set(socket.id, socket.principal.name);
       this.plainSockets.restoreSocket(socket.id, socket.tags, attachment);
     } else {
       this.connections.set(socket.id, new Connection(this, socket, attachment));
@@ -218,11 +243,13 @@ export class Instance implements InstanceParts {
   }
 
   /** The handler's writes and output commit with its result, or not at all. */
-  #runTransaction(id: number, event: TransactionalEvent, blob: FrameBlob): void {
+  #runTransaction(event: HandlerEvent, blob: FrameBlob, section: Section): void {
     let outcome: Outcome | undefined;
-    this.#undoActions = [];
-    this.store.openSavepoint();
-    this.committer.startEvent(id, () => this.#finishTransaction(id, event, outcome));
+    this.store.openSavepoint(true);
+    this.committer.startEvent(event.id, () =>
+      // A nested section that is still open waits for something other than storage.
+      this.#finishTransaction(event, section, section.isClosed ? outcome : undefined),
+    );
     try {
       const reply = this.#callTransactionalHandler(event, blob);
       // Each promise costs calls of Node's hooks.
@@ -274,9 +301,8 @@ export class Instance implements InstanceParts {
     );
   }
 
-  #finishTransaction(id: number, event: TransactionalEvent, outcome: Outcome | undefined): void {
-    const undoActions = this.#undoActions ?? [];
-    this.#undoActions = undefined;
+  #finishTransaction(event: HandlerEvent, section: Section, outcome: Outcome | undefined): void {
+    const { id } = event;
     if (event.kind === 'query' && this.store.hasChanges && outcome && 'reply' in outcome) {
       outcome = { error: new Error('onQuery() must not write') };
     }
@@ -292,14 +318,13 @@ export class Instance implements InstanceParts {
         `the handler of a "${event.kind}" event awaited something other than storage`,
       ),
     };
-    const areFieldsValid = error instanceof RefusedError && !this.store.hasChanges;
-    this.store.rollBackSavepoint();
-    this.committer.dropEffects();
-    undoActions.reverse().forEach((undo) => undo());
-    const failure = areFieldsValid ? this.#reportFailure(error) : describeFailure(error);
-    this.committer.addResult({ event: id, failure });
-    if (!areFieldsValid) {
-      this.committer.abortAfterCommit(error);
+    if (!(error instanceof RefusedError)) {
+      this.committer.failTransaction(error);
+    } else if (this.store.hasChanges || section.hasForeignAccess) {
+      this.committer.failTransaction(error, describeFailure(error));
+    } else {
+      this.store.rollBackSavepoint();
+      this.committer.addResult({ event: id, failure: describeFailure(error) });
     }
   }
 
@@ -344,5 +369,5 @@ function createOutcome({ kind }: TransactionalEvent, reply: unknown): Outcome {
 
 function describeFailure(error: unknown): Failure {
   const code = error instanceof RefusedError ? error.code : 'handler_failed';
-  return { code, message: describeError(error) };
+  return { code, message: describeError(error).slice(0, MAX_ERROR_LENGTH).toWellFormed() };
 }

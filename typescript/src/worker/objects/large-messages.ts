@@ -6,6 +6,8 @@ const TRY_AGAIN_LATER = 1013;
 /** The share of the worker's memory limit that waiting messages may hold, if there are several. */
 const MEMORY_SHARE = 1 / 4;
 
+type SendOperation = Extract<Operation, { 0: 'send' }>;
+
 interface Content {
   readonly bytes: Uint8Array;
   readerCount: number;
@@ -13,6 +15,10 @@ interface Content {
 
 /** Those of all instances. Newcomers often get the same document, which is then held once. */
 const contents = new Set<Content>();
+
+function isLargeSend(operation: Operation): operation is SendOperation {
+  return operation[0] === 'send' && Buffer.byteLength(operation[2]) > MAX_PAYLOAD_BYTES;
+}
 
 /** Returns undefined if the worker has no room for `bytes`. */
 function shareContent(bytes: Uint8Array): Content | undefined {
@@ -45,15 +51,14 @@ export class LargeMessages {
     return this.#queuesBySocket.size === 0;
   }
 
-  /** Returns what a commit has in place of `operation`. */
-  convertOperation(operation: Operation): Operation[] {
-    if (operation[0] !== 'send') {
-      return [operation];
-    }
-    const [, socketIds, data] = operation;
-    if (Buffer.byteLength(data) <= MAX_PAYLOAD_BYTES) {
-      return [operation];
-    }
+  /** Returns what a commit has in place of `operations`. */
+  convertOperations(operations: Operation[]): Operation[] {
+    return operations.some(isLargeSend)
+      ? operations.flatMap((each) => (isLargeSend(each) ? this.#convertSend(each) : [each]))
+      : operations;
+  }
+
+  #convertSend([, socketIds, data]: SendOperation): Operation[] {
     const isText = typeof data === 'string';
     const content = shareContent(isText ? Buffer.from(data) : data);
     return [socketIds].flat().map((socketId): Operation => {

@@ -42,7 +42,7 @@ export class DurableObjectState {
   }
 
   blockConcurrencyWhile<Value>(callback: () => Promise<Value>): Promise<Value> {
-    return this.#parts.gate.runExclusively(callback);
+    return this.#parts.gate.runExclusively('block', () => callback());
   }
 
   abort(reason = 'Application called abort() to reset Durable Object.'): never {

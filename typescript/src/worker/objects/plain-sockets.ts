@@ -26,7 +26,7 @@ export interface CloseFrame {
 
 export interface ConnectionOwner {
   emitOperation(operation: Operation): void;
-  /** Runs `undo` if the current event is rolled back. */
+  /** Runs `undo` if the current transaction is rolled back. */
   addUndoAction(undo: () => void): void;
 }
 
@@ -164,20 +164,30 @@ export class PlainSockets {
 
   #bindEntry(entry: Entry, id: number): void {
     this.#entriesById.set(id, entry);
-    const { state } = entry;
-    state.emit = ([name, ...fields]: SocketOutput) => {
+    entry.state.emit = (output) => {
+      const [name, ...fields] = output;
       this.#owner.emitOperation([name, id, ...fields] as Operation);
-      if (name !== 'send') {
-        const { hasSentClose, ownCloseFrame, attachment } = state;
-        this.#owner.addUndoAction(() =>
-          Object.assign(state, { hasSentClose, ownCloseFrame, attachment }),
-        );
-      }
+      this.#rememberState(entry.state, output);
     };
+  }
+
+  #rememberState(state: SocketState, [name]: SocketOutput): void {
+    if (name !== 'send') {
+      const { hasSentClose, ownCloseFrame, attachment } = state;
+      this.#owner.addUndoAction(() =>
+        Object.assign(state, { hasSentClose, ownCloseFrame, attachment }),
+      );
+    }
   }
 
   /** The timer also prevents hibernation, which would lose the queued output. */
   #awaitClient(entry: Entry): void {
+    const { state } = entry;
+    state.emit = (output) => {
+      this.#owner.addUndoAction(() => state.queue.pop());
+      state.queue.push(output);
+      this.#rememberState(state, output);
+    };
     const timer = setTimeout(() => {
       this.#stopAwaitingClient(entry);
       this.#closeEntry(entry, { code: ABNORMAL_CLOSURE, reason: '', wasClean: false });

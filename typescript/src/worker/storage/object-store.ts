@@ -10,6 +10,8 @@ import { SortedEntries } from './sorted-entries.js';
 const OPERATION_OVERHEAD_BYTES = 16;
 
 export interface StoreOwner {
+  /** Runs before each read, and throws if the instance has ended. */
+  prepareRead(): void;
   /** Runs before each write, and throws if the instance may not write. */
   prepareWrite(): void;
   abort(error: unknown): void;
@@ -19,23 +21,32 @@ interface Savepoint {
   readonly undoActions: (() => void)[];
   readonly operationCount: number;
   readonly byteCount: number;
+  readonly writeCount: number;
+  /** Whether it spans a handler, whose rollback after a write also ends the instance. */
+  readonly isHandler: boolean;
 }
 
 /**
- * The worker's copy of an object's keys, alarm and database, and their uncommitted changes.
+ * The worker's copy of an object's keys, alarm and database, and its uncommitted transaction: the
+ * writes and the output in program order, which a savepoint rolls back together.
  *
  * Invariant: the node's state equals this one once it has applied {@link takeOperations}.
  */
 export class ObjectStore {
   readonly #owner: StoreOwner;
   readonly #entries = new SortedEntries();
-  readonly #file = new PageFile((operation) => this.#operations.push(operation));
+  readonly #file = new PageFile((operation) => this.#pageOperations.push(operation));
   readonly #savepoints: Savepoint[] = [];
   #database: Database | undefined;
   #alarmMillis: number | undefined;
   #isAlarmRunning = false;
   #operations: Operation[] = [];
+  /** SQLite writes its pages when it commits. */
+  #pageOperations: Operation[] = [];
+  /** Follows the last deletion of all keys. Later would make pages look like a write after a close. */
+  #pageOperationIndex = 0;
   #byteCount = 0;
+  #writeCount = 0;
   #isClosed = false;
 
   constructor(owner: StoreOwner, entries: [string, Uint8Array][], alarmMillis: number | undefined) {
@@ -54,15 +65,29 @@ export class ObjectStore {
     return this.#savepoints.length > 0;
   }
 
+  /** Whether the transaction has writes, as opposed to only output. */
   get hasChanges(): boolean {
-    return this.#operations.length > 0 || this.#database?.hasTransaction === true;
+    return this.#writeCount > 0 || this.#database?.hasTransaction === true;
+  }
+
+  /** Whether a rollback of the last savepoint may undo a write or output. */
+  get hasSavepointContent(): boolean {
+    const savepoint = this.#savepoints.at(-1);
+    return (
+      savepoint !== undefined &&
+      (this.#operations.length > savepoint.operationCount ||
+        savepoint.undoActions.length > 0 ||
+        this.#database?.hasTransaction === true)
+    );
   }
 
   get(key: string): Uint8Array | undefined {
+    this.#owner.prepareRead();
     return this.#entries.get(key);
   }
 
   list(...range: Parameters<SortedEntries['list']>): Iterable<[string, Uint8Array]> {
+    this.#owner.prepareRead();
     return this.#entries.list(...range);
   }
 
@@ -70,16 +95,16 @@ export class ObjectStore {
   put(key: string, value: Uint8Array, suffix?: Uint8Array): void {
     checkSize('the value', value, MAX_VALUE_BYTES);
     const logged = suffix ?? value;
-    this.#record([suffix ? 'append' : 'put', key, logged], Buffer.byteLength(key) + logged.length);
+    this.addWrite([suffix ? 'append' : 'put', key, logged], Buffer.byteLength(key) + logged.length);
     this.#rememberEntry(key);
     this.#entries.set(key, value);
   }
 
   delete(key: string): boolean {
-    if (this.#entries.get(key) === undefined) {
+    if (this.get(key) === undefined) {
       return false;
     }
-    this.#record(['delete', key], Buffer.byteLength(key));
+    this.addWrite(['delete', key], Buffer.byteLength(key));
     this.#rememberEntry(key);
     this.#entries.delete(key);
     return true;
@@ -87,26 +112,29 @@ export class ObjectStore {
 
   /** Deletes the keys and the database. */
   deleteAll(): void {
-    if (this.hasSavepoint) {
+    if (this.#savepoints.some(({ isHandler }) => !isHandler)) {
       throw new Error('Cannot call deleteAll() within a transaction');
     }
-    this.#record(['deleteRange', '', null], 0);
+    this.addWrite(['deleteRange', '', null], 0);
     this.#entries.clear();
     this.#closeDatabase();
     this.#file.truncate(0);
+    this.#pageOperations = [];
+    this.#pageOperationIndex = this.#operations.length;
   }
 
   /** A running alarm stays stored until it succeeds, but is not visible. */
   getAlarm(): number | undefined {
+    this.#owner.prepareRead();
     return this.#isAlarmRunning ? undefined : this.#alarmMillis;
   }
 
   setAlarm(timeMillis: number | undefined): void {
     const [oldMillis, wasRunning] = [this.#alarmMillis, this.#isAlarmRunning];
     if (timeMillis !== undefined || oldMillis !== undefined) {
-      this.#record(timeMillis === undefined ? ['deleteAlarm'] : ['setAlarm', timeMillis], 0);
+      this.addWrite(timeMillis === undefined ? ['deleteAlarm'] : ['setAlarm', timeMillis], 0);
     }
-    this.#savepoints.at(-1)?.undoActions.push(() => {
+    this.addUndoAction(() => {
       [this.#alarmMillis, this.#isAlarmRunning] = [oldMillis, wasRunning];
     });
     [this.#alarmMillis, this.#isAlarmRunning] = [timeMillis, false];
@@ -131,7 +159,7 @@ export class ObjectStore {
   executeSql(sql: string, bindings: readonly unknown[]): QueryResult {
     this.#owner.prepareWrite();
     try {
-      const hasOtherWrites = this.#operations.length > 0;
+      const hasOtherWrites = this.#writeCount > 0;
       return this.#getDatabase().execute(sql, bindings, this.#savepoints.length, hasOtherWrites);
     } catch (error) {
       if (error instanceof TransactionLostError) {
@@ -142,13 +170,58 @@ export class ObjectStore {
   }
 
   getDatabaseBytes(): number {
+    this.#owner.prepareRead();
     return this.#getDatabase().getByteCount();
   }
 
-  openSavepoint(): void {
+  /** Adds a write whose key and value have `payloadBytes`, and whose local effect the caller applies. */
+  addWrite(operation: Operation, payloadBytes: number): void {
     checkStackSpace();
-    const operationCount = this.#operations.length;
-    this.#savepoints.push({ undoActions: [], operationCount, byteCount: this.#byteCount });
+    this.#owner.prepareWrite();
+    const byteCount = this.#byteCount + payloadBytes + OPERATION_OVERHEAD_BYTES;
+    if (byteCount > MAX_TRANSACTION_BYTES) {
+      throw new RangeError(
+        `a transaction would write ${byteCount} bytes, but the limit is ${MAX_TRANSACTION_BYTES}; ` +
+          'await storage.sync() to start another',
+      );
+    }
+    this.#byteCount = byteCount;
+    this.#writeCount++;
+    this.#operations.push(operation);
+  }
+
+  /** Adds a message to sockets, or a change of one. */
+  addOutput(operation: Operation): void {
+    this.#owner.prepareWrite();
+    const isLastInSavepoint =
+      this.#operations.length > (this.#savepoints.at(-1)?.operationCount ?? 0);
+    const last = isLastInSavepoint ? this.#operations.at(-1) : undefined;
+    // A loop over the sockets repeats one message, which the node then copies and counts once.
+    if (operation[0] === 'send' && last?.[0] === 'send' && last[2] === operation[2]) {
+      const socketIds = typeof last[1] === 'number' ? (last[1] = [last[1]]) : last[1];
+      socketIds.push(...[operation[1]].flat());
+    } else {
+      this.#operations.push(operation);
+    }
+  }
+
+  /** Runs `undo` if the current savepoint is rolled back. */
+  addUndoAction(undo: () => void): void {
+    this.#owner.prepareRead();
+    this.#savepoints.at(-1)?.undoActions.push(undo);
+  }
+
+  openSavepoint(isHandler = false): void {
+    if (!isHandler) {
+      checkStackSpace();
+    }
+    this.#savepoints.push({
+      undoActions: [],
+      operationCount: this.#operations.length,
+      byteCount: this.#byteCount,
+      writeCount: this.#writeCount,
+      isHandler,
+    });
   }
 
   releaseSavepoint(): void {
@@ -162,7 +235,11 @@ export class ObjectStore {
     const savepoint = this.#savepoints.pop();
     if (savepoint !== undefined) {
       savepoint.undoActions.reverse().forEach((undo) => undo());
-      this.#operations.length = savepoint.operationCount;
+      const dropped = this.#operations.splice(savepoint.operationCount);
+      // The caller may still act on the sockets that it has listed.
+      const lookups = savepoint.isHandler ? [] : dropped.filter(([name]) => name === 'listSockets');
+      lookups.forEach((lookup) => this.#operations.push(lookup));
+      this.#writeCount = savepoint.writeCount;
       this.#byteCount = savepoint.byteCount;
     }
   }
@@ -170,9 +247,13 @@ export class ObjectStore {
   /** Ends the transaction, which has no savepoint. After an exception, the store is unusable. */
   takeOperations(): Operation[] {
     this.#database?.commit();
-    const operations = this.#operations;
+    let operations = this.#operations;
+    if (this.#pageOperations.length > 0) {
+      const laterOperations = operations.splice(this.#pageOperationIndex);
+      operations = operations.concat(this.#pageOperations.splice(0), laterOperations);
+    }
     this.#operations = [];
-    this.#byteCount = 0;
+    this.#byteCount = this.#writeCount = this.#pageOperationIndex = 0;
     return operations;
   }
 
@@ -193,28 +274,10 @@ export class ObjectStore {
     this.#database = undefined;
   }
 
-  #record(operation: Operation, payloadBytes: number): void {
-    checkStackSpace();
-    this.#owner.prepareWrite();
-    const byteCount = this.#byteCount + payloadBytes + OPERATION_OVERHEAD_BYTES;
-    if (byteCount > MAX_TRANSACTION_BYTES) {
-      throw new RangeError(
-        `a transaction would write ${byteCount} bytes, but the limit is ${MAX_TRANSACTION_BYTES}; ` +
-          'await storage.sync() to start another',
-      );
-    }
-    this.#byteCount = byteCount;
-    this.#operations.push(operation);
-  }
-
   #rememberEntry(key: string): void {
     if (this.hasSavepoint) {
       const value = this.#entries.get(key);
-      this.#savepoints
-        .at(-1)
-        ?.undoActions.push(() =>
-          value ? this.#entries.set(key, value) : this.#entries.delete(key),
-        );
+      this.addUndoAction(() => (value ? this.#entries.set(key, value) : this.#entries.delete(key)));
     }
   }
 }

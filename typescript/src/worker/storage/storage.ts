@@ -169,13 +169,17 @@ export class DurableObjectStorage extends AsyncStorage {
   async transaction<Value>(
     action: (transaction: DurableObjectTransaction) => Promise<Value>,
   ): Promise<Value> {
-    const { outcome } = await this.#gate.runExclusively(async () => {
+    const { outcome } = await this.#gate.runExclusively('transaction', async (section) => {
       const transaction = new DurableObjectTransaction(this.#store, this.#options);
       this.#store.openSavepoint();
       const outcome = callAsPromise(() => action(transaction));
       await outcome.catch(() => transaction.rollback());
+      await this.#gate.waitForNestedSections(section);
       if (transaction.state === 'open') {
         this.#store.releaseSavepoint();
+      } else if (section.hasForeignAccess && this.#store.hasSavepointContent) {
+        // Only the end of the instance keeps that code, and whatever awaits it, from succeeding.
+        throw new Error('transaction() rolled back after code outside its callback had joined it');
       } else {
         this.#store.rollBackSavepoint();
       }

@@ -6,9 +6,10 @@ import 'core-js/modules/es.object.group-by.js';
 import 'core-js/modules/es.promise.try.js';
 import 'core-js/modules/es.promise.with-resolvers.js';
 import 'core-js/es/set/index.js';
-import { runGatedIo } from '../input-gate.js';
+import { runComputation } from '../input-gate.js';
 import { fetch } from './fetch.js';
 import { Request, Response } from './http.js';
+import { gatePromises } from './promise.js';
 import { clearTimer, scheduler, setInterval, setTimeout } from './timers.js';
 import {
   CloseEvent,
@@ -17,13 +18,13 @@ import {
   WebSocketRequestResponsePair,
 } from './web-socket.js';
 
-/** Code that continued outside a task would pass a closed gate, and hide from the watchdog. */
+/** Cloudflare computes these synchronously, so no other event runs while an object awaits one. */
 function gateCryptography(): void {
   const prototype = Object.getPrototypeOf(crypto.subtle) as Record<string, unknown>;
   for (const [name, method] of Object.entries(prototype)) {
     if (typeof method === 'function') {
       prototype[name] = function (this: unknown, ...parameters: unknown[]) {
-        return runGatedIo(() => Reflect.apply(method, this, parameters) as Promise<unknown>);
+        return runComputation(() => Reflect.apply(method, this, parameters) as Promise<unknown>);
       };
     }
   }
@@ -32,6 +33,7 @@ function gateCryptography(): void {
 export function installGlobals(): void {
   // As on Cloudflare, `Buffer.from(text).buffer` then has no data of other objects.
   Buffer.poolSize = 0;
+  gatePromises();
   gateCryptography();
   const globals = {
     self: globalThis,

@@ -1,6 +1,7 @@
 /** Timers that fire through their object's input gate, and end with its instance. */
+import { AsyncResource } from 'node:async_hooks';
 import * as nativeTimers from 'node:timers';
-import { getCurrentSection, runOutsideObject } from '../input-gate.js';
+import { getCurrentContext, runInContext, runOutsideObject } from '../input-gate.js';
 
 type Callback = (...parameters: unknown[]) => void;
 type Timer = number | NodeJS.Timeout;
@@ -10,10 +11,14 @@ let lastTimerId = 0;
 
 function startTimer(isRepeating: boolean, callback: () => void, delayMillis?: number): Timer {
   const startNativeTimer = isRepeating ? nativeTimers.setInterval : nativeTimers.setTimeout;
-  const section = getCurrentSection();
-  if (section === undefined) {
+  const context = getCurrentContext();
+  if (context === undefined) {
     return startNativeTimer(callback, delayMillis);
   }
+  const { gate } = context.section;
+  const scope = new AsyncResource('Timer');
+  // An interval outlives its event, so its writes are not those of that event's principal.
+  const taskContext = isRepeating ? { ...context, origin: {} } : context;
   const id = ++lastTimerId;
   let isQueued = false;
   const runCallback = () => {
@@ -22,13 +27,13 @@ function startTimer(isRepeating: boolean, callback: () => void, delayMillis?: nu
       if (!isRepeating) {
         clearTimer(id);
       }
-      callback();
+      scope.runInAsyncScope(() => runInContext(taskContext, callback));
     }
   };
   const enqueueCallback = () => {
     if (!isQueued) {
       isQueued = true;
-      section.gate.enqueueTask(runCallback, section);
+      gate.enqueueTask(runCallback, taskContext);
     }
   };
   const timer = runOutsideObject(() => startNativeTimer(enqueueCallback, delayMillis));
@@ -37,7 +42,7 @@ function startTimer(isRepeating: boolean, callback: () => void, delayMillis?: nu
     nativeTimers.clearTimeout(timer);
     release?.();
   });
-  release = section.gate.owner.retain(() => clearTimer(id));
+  release = gate.owner.retain(() => clearTimer(id));
   return id;
 }
 

@@ -22,6 +22,8 @@ public interface SessionHandler {
   /** A session that was opened has ended. */
   void handleEnded(Session session, SessionEnd cause);
 
+  void handlePrincipalRefreshed(Session session);
+
   HostError createOverloadError();
 
   /** Returns the epoch of the name's last deletion. An import or a restore never lowers it. */

@@ -90,12 +90,14 @@ public final class SessionTable {
     publisher.publishFrame(encodeMessage(payload), excludedId);
   }
 
-  public void broadcastToTag(byte[] payload, String tag) {
+  public void broadcastToTag(byte[] payload, String tag, long excludedId) {
     var framed = new SessionEvent.Frame(encodeMessage(payload), true);
     var plain =
         new SessionEvent.Frame(EncodedFrame.wrapPlain(new PlainMessage(payload, false)), true);
     for (Session session : sessions.values()) {
-      if (session.isAccepted() && session.getState().tags().contains(tag)) {
+      if (session.isAccepted()
+          && session.getId() != excludedId
+          && session.getState().tags().contains(tag)) {
         session.writer.sendEvent(session.isPlain() ? plain : framed);
       }
     }

@@ -4,6 +4,7 @@ import dev.tenure.api.Connection;
 import dev.tenure.api.KeyRange;
 import dev.tenure.api.ObjectContext;
 import dev.tenure.api.ObjectId;
+import dev.tenure.api.Principal;
 import dev.tenure.api.RefusedException;
 import dev.tenure.api.Storage;
 import dev.tenure.core.object.script.ScriptCommit;
@@ -56,14 +57,22 @@ final class CommitDecoder {
         var other = new CommitDecoder(frame, sourcesBySocket);
         commits.add(
             new ScriptCommit(
-                finishedId, List.of(), other.readResult(result), 0, isBusy, other.byteCount));
+                finishedId,
+                Principal.SYSTEM,
+                List.of(),
+                other.readResult(result),
+                0,
+                isBusy,
+                other.byteCount));
       }
     }
     long releaseSequence =
         message.has("wantsRelease") ? message.required("sequence").longValue() : 0;
+    JsonNode name = message.path("principal");
+    Principal principal = name.isString() ? Principal.named(name.stringValue()) : Principal.SYSTEM;
     commits.addFirst(
         new ScriptCommit(
-            eventId, operations, ownResult, releaseSequence, isBusy, decoder.byteCount));
+            eventId, principal, operations, ownResult, releaseSequence, isBusy, decoder.byteCount));
     return commits;
   }
 
@@ -175,17 +184,11 @@ final class CommitDecoder {
   }
 
   private static Consumer<Target> createBroadcast(byte[] payload, JsonNode tag, JsonNode exceptId) {
-    return target -> {
-      Connection excluded =
-          exceptId.isNumber() ? target.findConnection(exceptId.longValue()) : null;
-      if (tag.isString()) {
-        target.getContext().broadcastToTag(tag.stringValue(), payload);
-      } else if (excluded != null) {
-        target.getContext().broadcastExcept(excluded, payload);
-      } else {
-        target.getContext().broadcast(payload);
-      }
-    };
+    return target ->
+        target.broadcast(
+            payload,
+            tag.stringValue(null),
+            exceptId.isNumber() ? target.findConnection(exceptId.longValue()) : null);
   }
 
   private static Consumer<Target> onContext(Consumer<ObjectContext> operation) {

@@ -140,7 +140,7 @@ final class EventEncoder {
     json.writeEndObject();
   }
 
-  private static void writePrincipal(JsonGenerator json, Principal principal) {
+  static void writePrincipal(JsonGenerator json, Principal principal) {
     json.writeObjectPropertyStart("principal").writeStringProperty("name", principal.name());
     json.writeObjectPropertyStart("claims");
     principal.claims().forEach(json::writeStringProperty);

@@ -102,10 +102,12 @@ public record ScriptResponse(ObjectNode head, byte[] body) {
     }
     ErrorCode code =
         ErrorCode.findByCode(failure.path("code").asString("")).orElse(ErrorCode.HANDLER_FAILED);
-    // A handler that throws keeps its earlier writes.
-    return code == ErrorCode.HANDLER_FAILED
-        ? HostError.of(code, "the handler threw; see the node's log").withOutcome(Outcome.UNKNOWN)
-        : HostError.of(code, failure.path("message").asString(""));
+    String message =
+        code == ErrorCode.HANDLER_FAILED
+            ? "the handler threw; see the node's log"
+            : failure.path("message").asString("");
+    // A handler that throws keeps its earlier writes, whatever code its exception has.
+    return HostError.of(code, message).withOutcome(Outcome.UNKNOWN);
   }
 
   public @Nullable Upgrade findUpgrade() {

@@ -470,6 +470,15 @@ final class ShardWorker implements ScriptHost {
     }
 
     @Override
+    public void updatePrincipal(long connectionId, Principal principal) {
+      sendIfActive(
+          "principal",
+          frame ->
+              EventEncoder.writePrincipal(
+                  frame.getJson().writeNumberProperty("socket", connectionId), principal));
+    }
+
+    @Override
     public void reportStateSize(long storageBytes, int entryCount) {
       long newBytes = estimateBytes(storageBytes, entryCount);
       if (Math.abs(newBytes - byteCount) > INSTANCE_OVERHEAD_BYTES

@@ -4,6 +4,7 @@ import dev.tenure.api.AccessRule;
 import dev.tenure.api.Connection;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
+import dev.tenure.api.Principal;
 import dev.tenure.api.RefusedException;
 import dev.tenure.api.Response;
 import dev.tenure.core.object.actor.Application;
@@ -310,7 +311,13 @@ public final class ScriptLedger {
     boolean isBusy = !delayedResponses.isEmpty();
     output.sendCommit(
         new ScriptCommit(
-            eventId, operations, result, releaseSequence, isBusy, 100L * operations.size()));
+            eventId,
+            Principal.SYSTEM,
+            operations,
+            result,
+            releaseSequence,
+            isBusy,
+            100L * operations.size()));
     operations = new ArrayList<>();
   }
 }

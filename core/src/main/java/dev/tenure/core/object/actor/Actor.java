@@ -26,6 +26,7 @@ import dev.tenure.core.object.turn.PinnedSnapshots;
 import dev.tenure.core.object.turn.WakeUpWork;
 import dev.tenure.core.object.turn.Work;
 import dev.tenure.core.port.Scheduler;
+import dev.tenure.core.session.Session;
 import dev.tenure.core.session.SessionTable;
 import dev.tenure.core.session.admission.AdmissionController;
 import dev.tenure.core.session.admission.AdmissionWindow;
@@ -302,6 +303,11 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
   @Override
   public void dispatchScriptEvent(Work work, ScriptEvent event) {
     runner.getScript().dispatchExclusively(work, event);
+  }
+
+  @Override
+  public void updateScriptPrincipal(Session session) {
+    runner.updateScriptPrincipal(session);
   }
 
   @Override

@@ -118,6 +118,13 @@ final class ScriptPipeline {
     generation.dispatch(new Event(work, true), event);
   }
 
+  /** Tells the instance that {@code session} has a refreshed principal. */
+  void updatePrincipal(Session session) {
+    if (generation != null) {
+      generation.instance.updatePrincipal(session.getConnectionId(), session.getPrincipal());
+    }
+  }
+
   boolean needsTurn() {
     return generation != null && (!generation.commits.isEmpty() || generation.loss != null);
   }
@@ -232,7 +239,8 @@ final class ScriptPipeline {
     generation = null;
     lossCount = events.isEmpty() ? 0 : lossCount + 1;
     boolean repeatsEvents = !loss.isOwnFailure() && lossCount <= MAX_LOSS_COUNT;
-    String message = "%s was reset: %s".formatted(actor.getOwned().getId(), loss.message());
+    // The cause may quote an exception, which only the log may show.
+    String message = "%s was reset; see the node's log".formatted(actor.getOwned().getId());
     for (Event event : events.reversed()) {
       Work work = event.isStarted ? event.createContinuation() : event.work;
       mailbox.addFirst(
@@ -241,7 +249,7 @@ final class ScriptPipeline {
               : new ScriptCommitWork.Abandonment(work, message));
     }
     if (lost.isBusy || loss.isOwnFailure() || lost.hasFailed) {
-      LOGGER.warn("{}", message);
+      LOGGER.warn("{} was reset: {}", actor.getOwned().getId(), loss.message());
       actor.recordEvent("script_reset");
       closePlainSockets();
     }

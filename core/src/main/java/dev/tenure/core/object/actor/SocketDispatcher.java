@@ -53,6 +53,11 @@ record SocketDispatcher(Actor actor) implements SessionHandler, ChangeHistory {
   }
 
   @Override
+  public void handlePrincipalRefreshed(Session session) {
+    actor.updateScriptPrincipal(session);
+  }
+
+  @Override
   public long getDeletedEpoch() {
     return actor.getOwned().getHead().erasureLimit().deletedEpoch();
   }

@@ -14,6 +14,7 @@ import dev.tenure.core.object.turn.Refusal;
 import dev.tenure.core.object.turn.ScriptObject;
 import dev.tenure.core.object.turn.TurnOutput;
 import dev.tenure.core.object.turn.Work;
+import dev.tenure.core.session.Session;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.RestoredState;
@@ -386,6 +387,14 @@ final class TurnSequencer implements ObjectTurn.Listener {
   /** Whether an item waits for memory, and is therefore neither in the mailbox nor in a turn. */
   boolean hasMemoryWaits() {
     return memoryWaitCount > 0;
+  }
+
+  /** A running turn may be about to send an event with the earlier principal. */
+  void updateScriptPrincipal(Session session) {
+    ScriptPipeline pipeline = script;
+    if (pipeline != null) {
+      runBetweenTurns(() -> pipeline.updatePrincipal(session));
+    }
   }
 
   boolean hasBusyScript() {

@@ -2,6 +2,7 @@ package dev.tenure.core.object.script;
 
 import dev.tenure.api.Connection;
 import dev.tenure.api.ObjectContext;
+import dev.tenure.api.Principal;
 import dev.tenure.api.RefusedException;
 import dev.tenure.api.Response;
 import dev.tenure.core.session.LargeMessage;
@@ -14,12 +15,14 @@ import org.jspecify.annotations.Nullable;
  * One transaction that an instance has already applied to its copy of the state. It is immutable.
  *
  * @param eventId the event that it starts or finishes, or {@link #NO_EVENT}
+ * @param principal whose event has started the code, if the commit has no event
  * @param result that of the event, unless a request or an alarm continues
  * @param releaseSequence what to report once it has passed the output gate, or 0
  * @param isBusy whether the instance holds timers, I/O or sockets that would end with it
  */
 public record ScriptCommit(
     long eventId,
+    Principal principal,
     List<Consumer<Target>> operations,
     @Nullable Result result,
     long releaseSequence,
@@ -36,6 +39,9 @@ public record ScriptCommit(
 
     /** Sends one copy of {@code message} to those connections that are open. */
     void sendMessage(long[] connectionIds, PlainMessage message);
+
+    /** Sends to the connections with {@code tag}, or to all, except {@code excluded}. */
+    void broadcast(byte[] payload, @Nullable String tag, @Nullable Connection excluded);
 
     /** Does nothing if the plain connection is closed. */
     void sendLargeMessage(long connectionId, LargeMessage message);

@@ -1,6 +1,7 @@
 package dev.tenure.core.object.script;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.api.Principal;
 import dev.tenure.core.storage.state.StateSnapshot;
 import java.util.List;
 
@@ -26,6 +27,9 @@ public interface ScriptHost {
 
     /** Reports that the commit with this {@code releaseSequence} has passed the output gate. */
     void reportReleased(long releaseSequence);
+
+    /** Replaces the principal of a connection, after the events that have been sent. */
+    default void updatePrincipal(long connectionId, Principal principal) {}
 
     /** Reports the size of the object's state, of which the instance holds a copy. */
     default void reportStateSize(long storageBytes, int entryCount) {}

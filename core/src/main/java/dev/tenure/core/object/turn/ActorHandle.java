@@ -71,6 +71,9 @@ public interface ActorHandle {
   /** Sends {@code event} to the object's script, and runs {@code work} again with its commit. */
   void dispatchScriptEvent(Work work, ScriptEvent event);
 
+  /** Tells the object's script, if it is one, that {@code session} has another principal. */
+  void updateScriptPrincipal(Session session);
+
   /** Looks for {@link LostConnections} once the detached ones have had time to resume. */
   void scheduleConnectionScan();
 

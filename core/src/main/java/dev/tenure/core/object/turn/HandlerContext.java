@@ -95,7 +95,7 @@ public final class HandlerContext implements ObjectContext {
   @Override
   public void broadcastToTag(String tag, byte[] payload) {
     Objects.requireNonNull(tag, "tag");
-    broadcast(payload, (sessions, copy) -> sessions.broadcastToTag(copy, tag));
+    broadcastToTag(tag, SessionTable.NO_CONNECTION, payload);
   }
 
   @Override
@@ -188,6 +188,10 @@ public final class HandlerContext implements ObjectContext {
   @Override
   public void deleteObject() {
     runtime.getTransaction().deleteObject();
+  }
+
+  void broadcastToTag(String tag, long excludedSessionId, byte[] payload) {
+    broadcast(payload, (sessions, copy) -> sessions.broadcastToTag(copy, tag, excludedSessionId));
   }
 
   ObjectRuntime getRuntime() {

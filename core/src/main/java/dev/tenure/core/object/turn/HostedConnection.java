@@ -268,6 +268,7 @@ final class HostedConnection implements Connection {
   /** Continues on {@code successor}, whose subscriptions start when {@code transaction} commits. */
   void moveTo(Session successor, HandlerTransaction transaction) {
     session = successor;
+    runtime.emit(actor -> actor.updateScriptPrincipal(successor));
     requestedResendNumber = 0;
     needsSnapshot = true;
     joinTransaction(transaction);

@@ -152,8 +152,7 @@ public record HttpWork(
       }
       transaction.commit();
       if (hasSideEffects && !http.isReadOnly()) {
-        exchange.emitPartialOutcome(
-            runtime, new InvocationResult.Failed(DELETED_WHILE_DEFERRED, null));
+        emitPartialOutcome(runtime);
       }
       deferred.bindRequest(new HttpWork(exchange, http, hasSideEffects, restartCount, shortage));
       return;
@@ -167,6 +166,11 @@ public record HttpWork(
       runtime.getOutput().addBytes(responses[0].body().length);
     }
     exchange.emitOutcome(runtime, answer.toOutcome(runtime.getPosition()));
+  }
+
+  /** Sets the outcome for the case that the object is deleted before the request has its answer. */
+  void emitPartialOutcome(ObjectRuntime runtime) {
+    exchange.emitPartialOutcome(runtime, new InvocationResult.Failed(DELETED_WHILE_DEFERRED, null));
   }
 
   /** Answers with a host error. It is stored only if a repeat cannot start the request again. */

@@ -107,7 +107,7 @@ public record ScriptCommitWork(
   /** Returns whether the instance and the host still agree. */
   private boolean apply(ObjectRuntime runtime, ScriptObject object) {
     return switch (cause) {
-      case null -> applyAlone(runtime, object, Principal.SYSTEM, null) == null;
+      case null -> applyAlone(runtime, object, commit.principal(), null) == null;
       case HttpWork request -> applyToRequest(runtime, object, request);
       case ScriptAlarmWork alarm -> {
         boolean isApplied = applyAlone(runtime, object, Principal.SYSTEM, null) == null;
@@ -166,6 +166,8 @@ public record ScriptCommitWork(
     Refusal refusal = applyAlone(runtime, object, request.http().principal(), marker);
     if (refusal != null) {
       request.refuse(runtime, refusal);
+    } else {
+      request.emitPartialOutcome(runtime);
     }
     return refusal == null;
   }

@@ -213,6 +213,19 @@ public final class ScriptObject implements DurableObject, ScriptCommit.Target {
   }
 
   @Override
+  public void broadcast(byte[] payload, @Nullable String tag, @Nullable Connection excluded) {
+    if (tag != null && excluded instanceof HostedConnection hosted) {
+      context.broadcastToTag(tag, hosted.getSession().getId(), payload);
+    } else if (tag != null) {
+      context.broadcastToTag(tag, payload);
+    } else if (excluded != null) {
+      context.broadcastExcept(excluded, payload);
+    } else {
+      context.broadcast(payload);
+    }
+  }
+
+  @Override
   public void sendLargeMessage(long connectionId, LargeMessage message) {
     if (findConnection(connectionId) instanceof HostedConnection connection) {
       connection.sendLargeMessage(message);
@@ -257,10 +270,13 @@ public final class ScriptObject implements DurableObject, ScriptCommit.Target {
     ScriptCommit.Result result = applyOperations().result();
     RefusedException exception = result == null ? null : result.refusal();
     if (exception != null) {
-      // Only a deliberate refusal makes a sender drop its message.
+      // Only a deliberate refusal makes a sender drop its message. That of any other exception
+      // may hold secrets.
       throw exception.getCode().equals(ErrorCode.HANDLER_FAILED.getCode())
           ? new HostRefusedException(
-              ErrorCode.HANDLER_FAILED, ApplicationException.readMessage(exception))
+              ErrorCode.HANDLER_FAILED,
+              "%s of %s threw; see the node's log"
+                  .formatted(runtime.getHandlerName(), runtime.getObjectId()))
           : exception;
     }
     return result == null ? Bytes.EMPTY : result.reply();

@@ -1,0 +1,157 @@
+/** The commands of `fetch`. */
+import { AsyncLocalStorage } from 'node:async_hooks';
+import { stat } from 'node:fs/promises';
+import * as timers from 'node:timers/promises';
+import { promisify } from 'node:util';
+import { getHeapStatistics } from 'node:v8';
+import { gzip } from 'node:zlib';
+import { broadcast, deleteObject, deliver, getConnections, RefusedError } from 'tenure:objects';
+import type { Scope } from './index.js';
+
+type Command = (scope: Scope, argument: string) => unknown;
+
+const currentUser = new AsyncLocalStorage<string>();
+
+/** None of these settles its promise through the runtime. */
+const SOURCES: Record<string, (() => Promise<unknown>) | undefined> = {
+  compression: () =>
+    new Response(new Response('text').body?.pipeThrough(new CompressionStream('gzip'))).blob(),
+  zlib: () => promisify(gzip)('text'),
+  timers: () => timers.setTimeout(1),
+  immediate: () => new Promise((resolve) => setImmediate(resolve)),
+  signal: () => new Promise((resolve) => AbortSignal.timeout(1).addEventListener('abort', resolve)),
+  file: () => stat('.'),
+};
+
+/** Writes, and rolls back when `wait` has settled. */
+function rollBackAfter({ storage }: DurableObjectState, wait: () => Promise<unknown>) {
+  return storage.transaction(async (transaction) => {
+    await transaction.put('balance', 'uncommitted');
+    await wait();
+    transaction.rollback();
+  });
+}
+
+function emitEverything({ ctx, env }: Scope, text: string): void {
+  deliver(ctx, env.VAULTS.idFromName(`${ctx.id.name ?? ''}-receiver`), text);
+  broadcast(ctx, text);
+  ctx.getWebSockets().forEach((socket) => socket.send(text));
+}
+
+export const requests: Record<string, Command | undefined> = {
+  list: ({ ctx }) => Object.fromEntries(ctx.storage.kv.list()),
+  countWaiters: ({ waiters }) => waiters.length,
+  async rollBackEffects(scope, method) {
+    const { ctx } = scope;
+    const fail = (): never => {
+      emitEverything(scope, 'rolledBack');
+      getConnections(ctx).forEach((connection) => connection.close(4000));
+      ctx.getWebSockets().forEach((socket) => socket.close(4000));
+      deleteObject(ctx);
+      throw new Error('refused');
+    };
+    emitEverything(scope, 'before');
+    try {
+      if (method === 'sync') {
+        ctx.storage.transactionSync(fail);
+      }
+      await ctx.storage.transaction(fail);
+    } catch {
+      emitEverything(scope, 'after');
+    }
+  },
+  async writeBesideRollback({ ctx }, source) {
+    const write = async () => {
+      await SOURCES[source]?.();
+      ctx.storage.kv.put('seen', ctx.storage.kv.get('balance') ?? 'committed');
+    };
+    await Promise.all([write(), rollBackAfter(ctx, () => scheduler.wait(100))]);
+  },
+  writeInCallback({ ctx }) {
+    const write = new Promise<void>((resolve) => {
+      const writeInTransaction = () => {
+        if (ctx.storage.kv.get('balance') === undefined) {
+          setImmediate(writeInTransaction);
+        } else {
+          ctx.storage.kv.put('seen', true);
+          resolve();
+        }
+      };
+      writeInTransaction();
+    });
+    return rollBackAfter(ctx, () => write).catch(String);
+  },
+  async awaitEarlierWork({ ctx }) {
+    const work = SOURCES.zlib?.().then(() => undefined);
+    await ctx.blockConcurrencyWhile(async () => work);
+    return 'finished';
+  },
+  async poll({ ctx: { storage }, waiters }) {
+    await new Promise<void>((resolve) => waiters.push(resolve));
+    storage.kv.put('polled', true);
+    return storage.kv.get('title') ?? 'none';
+  },
+  wake({ ctx, waiters }) {
+    ctx.storage.kv.put('woken', true);
+    waiters.splice(0).forEach((wake) => wake());
+  },
+  wakeAndRollBack: ({ ctx, waiters }) =>
+    rollBackAfter(ctx, () => {
+      waiters.splice(0).forEach((wake) => wake());
+      return scheduler.wait(1);
+    }),
+  async incrementWithDigest({ ctx: { storage } }) {
+    const count = (await storage.get<number>('count')) ?? 0;
+    await crypto.subtle.digest('SHA-256', new Uint8Array(1 << 20));
+    await storage.put('count', count + 1);
+  },
+  readUsers({ ctx }, user) {
+    const readUser = () => Promise.resolve(currentUser.getStore() ?? null);
+    return Promise.all([
+      readUser(),
+      currentUser.run(user, () => ctx.storage.transaction(readUser)),
+      currentUser.run(user, () => ctx.blockConcurrencyWhile(readUser)),
+      currentUser.run(user, () => new Promise((resolve) => setTimeout(() => resolve(readUser())))),
+    ]);
+  },
+  async checkPromises() {
+    class Subclass extends Promise<void> {}
+    const promise = scheduler.wait(1);
+    const derived = Subclass.resolve().then();
+    await derived;
+    return [
+      promise instanceof Promise && promise.constructor === Promise,
+      Promise.resolve(promise) === promise,
+      derived instanceof Subclass && !(promise instanceof Subclass),
+    ];
+  },
+  async runManyTransactions({ ctx: { storage } }) {
+    const startBytes = getHeapStatistics().used_heap_size;
+    let maxBytes = startBytes;
+    const write = (_: unknown, index: number) =>
+      storage.transaction(async (transaction) => {
+        await transaction.put(`key/${index}`, index);
+        maxBytes = Math.max(maxBytes, index % 100 === 0 ? getHeapStatistics().used_heap_size : 0);
+      });
+    await Promise.all(Array.from({ length: 3000 }, write));
+    return maxBytes - startBytes;
+  },
+  writeAndRefuse({ ctx }) {
+    ctx.storage.kv.put('written', true);
+    throw new RefusedError('forbidden', 'refused after a write');
+  },
+  async deleteAfterAwait({ ctx }, waitsAgain) {
+    await scheduler.wait(1);
+    deleteObject(ctx);
+    if (waitsAgain !== '') {
+      await scheduler.wait(20_000);
+    }
+    return 'deleted';
+  },
+  async writeAfterAwait({ ctx }) {
+    await scheduler.wait(1);
+    ctx.storage.kv.put('first', true);
+    await SOURCES.zlib?.();
+    ctx.storage.kv.put('second', true);
+  },
+};
