@@ -89,28 +89,34 @@ test.each([true, false])(
   async (isAnsweredEarly) => {
     const pendingTokens: ((token: string | { token: string; expiresInMillis: number }) => void)[] =
       [];
-    // No Refresh precedes the move, because it may open a standby of its own.
-    const firstTokens = [{ token: 'first', expiresInMillis: 3000 }];
+    const firstTokens = [{ token: 'first', expiresInMillis: 200 }];
     const { server } = await startClient({
       livenessTimeoutMillis: 3_600_000,
       token: () => firstTokens.pop() ?? new Promise((resolve) => pendingTokens.push(resolve)),
     });
     const first = await welcomeClient(server);
-    first.sendFrame(MOVE, TICKET, 0);
     await waitUntil(() => pendingTokens.length === 1);
-    pendingTokens[0]?.('standby');
-    const standby = await server.acceptConnection();
-    await activateStandby(standby);
+    pendingTokens[0]?.({ token: 'second', expiresInMillis: 2000 });
+    await waitUntil(() => first.refreshedTokens.length === 1);
+    first.sendFrame(MOVE, TICKET, 0);
     await waitUntil(() => pendingTokens.length === 2);
+    pendingTokens[1]?.('standby');
+    let standby = await server.acceptConnection();
+    // A Refresh may open a standby of its own, which has no ticket.
+    while (standby.moveTicket !== TICKET) {
+      standby = await server.acceptConnection();
+    }
+    await activateStandby(standby);
+    await waitUntil(() => pendingTokens.length === 3);
     if (isAnsweredEarly) {
-      pendingTokens[1]?.('newer');
-      await waitUntil(() => first.refreshedTokens.length === 1);
+      pendingTokens[2]?.('newer');
+      await waitUntil(() => first.refreshedTokens.length === 2);
     }
 
     standby.sendFrame(WELCOME, 7, createPosition(0), 'node-1', '');
     sendClose(first, 'connection_replaced');
     await waitForClose(first);
-    pendingTokens[1]?.('newer');
+    pendingTokens[2]?.('newer');
 
     await waitUntil(() => standby.refreshedTokens.includes('newer'));
     expect(standby.refreshedTokens).toEqual(['newer']);

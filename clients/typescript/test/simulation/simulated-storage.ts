@@ -81,7 +81,7 @@ export class SimulatedStorage {
   /** Returns a function that restores the current items, as a crash before their removal commits. */
   snapshotLocalStorage(): () => void {
     const items = new Map(this.#items);
-    return () => items.forEach((value, key) => this.#items.has(key) || this.#items.set(key, value));
+    return () => items.forEach((value, key) => this.#items.set(key, value));
   }
 
   connectTab(): TabStorage {
