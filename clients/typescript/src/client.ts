@@ -256,6 +256,8 @@ export class TenureClient extends Emitter<ClientEvents> {
         this.#writes.ownQueue.generation ??= content.generation;
       },
       dropQueues: (queues, cause) => this.#dropQueues(queues, cause),
+      holdQueues: (queues, { code, message }) =>
+        this.#holdQueues(queues, new TenureError(code, 'unknown', message)),
       closeAsDeleted: () =>
         this.#terminate(new TenureError(DELETION_CAUSE.code, 'refused', DELETION_CAUSE.message)),
       adoptQueues: (states, isFirstAdoption, onAdded) =>
@@ -399,7 +401,7 @@ export class TenureClient extends Emitter<ClientEvents> {
       const sends =
         this.#store?.mustAdoptFirst && this.#writes.isOwnQueueCurrent
           ? []
-          : queue.takeFrames(Date.now(), this.#store?.getSendLimits(queue));
+          : queue.takeFrames(Date.now(), this.#store?.prepareSends(queue));
       [...sends, ...queries].forEach((frame) => socket.writeFrame(frame));
       if (sends.length > 0) {
         this.#writePacer.recordBatch(this.#intervalMillis);
@@ -520,8 +522,13 @@ export class TenureClient extends Emitter<ClientEvents> {
   }
 
   /** Returns whether the socket may carry the current queue. Otherwise the socket is dropped. */
-  #acceptWelcome({ principal }: FrameOfType<'welcome'>): boolean {
+  #acceptWelcome({ principal, deletedEpoch }: FrameOfType<'welcome'>): boolean {
     const queue = this.#writes.current;
+    const socket = this.#connector.socket;
+    this.#store?.checkWelcome(deletedEpoch);
+    if (this.#connector.socket !== socket) {
+      return false;
+    }
     const clientError = this.#principalGuard.bindClient(principal);
     if (clientError !== undefined) {
       this.#terminate(clientError);

@@ -8,7 +8,7 @@ const TRANSACTION_TIMEOUT_MILLIS = 60_000;
 export interface Tables {
   /**
    * `[partition, clientId]`. String keys are outside every range of array keys, so earlier libraries
-   * ignore them: `discarded/CLIENT_ID`, `lease/LOCK_NAME`, `permit` and
+   * ignore them: `discarded/CLIENT_ID`, `lease/LOCK_NAME`, `moved/CLIENT_ID`, `permit` and
    * `tenure-client/deleted/TYPE/NAME`.
    */
   readonly queues: IDBObjectStore;

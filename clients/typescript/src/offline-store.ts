@@ -8,15 +8,20 @@ import {
   eraseMirrors,
   erasePrincipalMirrors,
   listPendingSignOuts,
+  precedesRevocation,
   readMirrors,
   readSignOutId,
   recordPendingSignOut,
+  recordRevocation,
   StoredMirror,
   type LoadedMirror,
 } from './stored-mirror.js';
+import type { EndedQueues } from './stored-queues.js';
 import type { SendLimits, WriteQueue } from './write-queue.js';
 
 const MIRROR_SAVE_DELAY_MILLIS = 500;
+/** A client that starts without its predecessors makes them held, so `open` repeats a failed read. */
+const OPEN_RETRY_MILLIS = { delay: 100, timeout: 500 };
 
 export interface OfflineStoreOptions extends Partition {
   /**
@@ -56,8 +61,9 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
   readonly #mirrors: StoredMirror[] = [];
   readonly #openedAtMillis = Date.now();
   #lockName = '';
-  /** The queues that had ended at `open`, and that other pages had. */
-  #endedIds: string[] = [];
+  #endedQueues: EndedQueues;
+  /** When the object last admitted the client, or else when the store was opened. */
+  #admittedAtMillis = this.#openedAtMillis;
   #loadedMirrors: LoadedMirror[] = [];
   #client: SaverClient | undefined;
   #recordLiveGeneration: ReturnType<typeof prepareWelcome> | undefined;
@@ -76,6 +82,9 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     this.#partition = formatPartition(options);
     this.#adoptsWrites = options.adoptsWrites ?? true;
     this.#saver = Saver.getSaver(this.#partition);
+    this.#endedQueues = this.#adoptsWrites
+      ? { unreadableAtMillis: this.#openedAtMillis }
+      : { clientIds: [] };
   }
 
   /**
@@ -87,25 +96,20 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
       throw new TypeError('OfflineStore needs a browser with IndexedDB');
     }
     const store = new OfflineStore(options);
-    const saver = store.#saver;
-    store.#lockName = await saver.queues.reserveLock();
-    try {
-      await saver.prepareDatabase();
-      await saver.runTransaction((tables) =>
-        Promise.all([store.#hasSignedOut(tables), loadDeletion(tables, store.#partition)]),
-      );
-      if (store.#adoptsWrites) {
-        store.#endedIds = await saver.loadEndedQueues();
+    store.#lockName = await store.#saver.queues.reserveLock();
+    for (let deadlineMillis; ;) {
+      try {
+        await store.#loadContent(options.loadsMirrors);
+        return store;
+      } catch (error) {
+        deadlineMillis ??= performance.now() + OPEN_RETRY_MILLIS.timeout;
+        if (performance.now() >= deadlineMillis) {
+          store.#failure = { error };
+          return store;
+        }
       }
-      if (options.loadsMirrors !== false && !listPendingSignOuts().includes(store.principal)) {
-        store.#loadedMirrors = await saver.runTransaction((tables) =>
-          readMirrors(tables, store.#partition, options.loadsMirrors === true),
-        );
-      }
-    } catch (error) {
-      store.#failure = { error };
+      await new Promise((resolve) => setTimeout(resolve, OPEN_RETRY_MILLIS.delay));
     }
-    return store;
   }
 
   /** Lists the objects for which `principal` has writes in this browser that are not confirmed. */
@@ -161,12 +165,12 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
       },
     };
     for (const content of this.#loadedMirrors.splice(0)) {
-      if (!this.#mayBeDeleted(content.generation)) {
+      if (!this.#mayBeDeleted(content.generation) && !this.#mayBeRevoked()) {
         this.#expiresAtMillis = content.expiresAtMillis ?? Infinity;
         source.restoreMirror(content);
       }
     }
-    this.#saver.addClient(this.#client, this.#lockName, this.#endedIds);
+    this.#saver.addClient(this.#client, this.#lockName, this.#endedQueues);
   }
 
   /** @internal */
@@ -180,8 +184,17 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
   }
 
   /** @internal */
-  getSendLimits(queue: WriteQueue): SendLimits {
-    return this.#saver.queues.getSendLimits(queue);
+  prepareSends(queue: WriteQueue): SendLimits | undefined {
+    return this.#client && this.#saver.queues.prepareSends(this.#client, queue);
+  }
+
+  /**
+   * @internal May close the client or hold its writes. It precedes {@link handleWelcome}, because
+   * the client then forgets the generation by which a deletion in another tab is recognized.
+   */
+  checkWelcome(generation: number | undefined): void {
+    this.#recordLiveGeneration?.(generation);
+    this.#saver.applyErasures();
   }
 
   /** @internal */
@@ -196,7 +209,7 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
 
   /** @internal */
   handleWelcome(): void {
-    this.#recordLiveGeneration?.(this.#client?.getGeneration());
+    this.#admittedAtMillis = Date.now();
     this.#saver.poll();
   }
 
@@ -209,6 +222,7 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
 
   /** @internal */
   requestMirrorErasure(): void {
+    recordRevocation(this.#partition);
     this.#mirrorErasure = 'due';
     void this.#saver.saveAll();
   }
@@ -217,6 +231,21 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
   detach(isObjectDeleted: boolean): void {
     if (this.#client !== undefined) {
       this.#saver.removeClient(this.#client, isObjectDeleted);
+    }
+  }
+
+  async #loadContent(loadsMirrors: boolean | undefined): Promise<void> {
+    await this.#saver.prepareDatabase();
+    await this.#saver.runTransaction((tables) =>
+      Promise.all([this.#hasSignedOut(tables), loadDeletion(tables, this.#partition)]),
+    );
+    if (this.#adoptsWrites) {
+      this.#endedQueues = { clientIds: await this.#saver.loadEndedQueues() };
+    }
+    if (loadsMirrors !== false && !listPendingSignOuts().includes(this.principal)) {
+      this.#loadedMirrors = await this.#saver.runTransaction((tables) =>
+        readMirrors(tables, this.#partition, loadsMirrors === true),
+      );
     }
   }
 
@@ -235,7 +264,7 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     if (includesContent && !(await this.#hasSignedOut(tables))) {
       const getAccess = () => {
         const generation = this.#client?.getGeneration();
-        return this.#mayBeDeleted(generation)
+        return this.#mayBeDeleted(generation) || this.#mayBeRevoked()
           ? undefined
           : { generation, expiresAtMillis: this.#expiresAtMillis };
       };
@@ -247,6 +276,13 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     return generation === undefined
       ? precedesDeletion(this.#partition, this.#openedAtMillis)
       : isDeleted(this.#partition, generation);
+  }
+
+  /** A client that was offline when another one lost its access has a mirror from before that. */
+  #mayBeRevoked(): boolean {
+    return (
+      !this.#client?.isConnected() && precedesRevocation(this.#partition, this.#admittedAtMillis)
+    );
   }
 
   #finishMirrorSave(hasCommitted: boolean): boolean {

@@ -190,12 +190,17 @@ export class QueueCopy<Sender extends QueueSender = QueueSender> {
     }
   }
 
-  /** Puts the writes that IndexedDB lacks into the correction. Returns whether it has done so. */
+  /** Puts the first writes that IndexedDB lacks into the correction. Returns whether it has done so. */
   recordUnsavedWrites(permitId: string): boolean {
-    const progress = this.queue.getProgress();
-    const writes = this.listUnsavedPayloads().map((payload) => ({ payload }));
-    const byteCount = writes.reduce((sum, { payload }) => sum + payload.length, 0);
-    if (progress.holdCause || writes.length === 0 || byteCount > MAX_UNSAVED_BYTES) {
+    const payloads = this.listUnsavedPayloads();
+    let byteCount = 0;
+    const writes = payloads
+      .filter(({ length }) => (byteCount += length) <= MAX_UNSAVED_BYTES)
+      .map((payload) => ({ payload }));
+    const fullProgress = this.queue.getProgress();
+    const lastNumber = fullProgress.lastNumber - payloads.length + writes.length;
+    const progress = { ...fullProgress, lastNumber };
+    if (progress.holdCause || writes.length === 0) {
       return false;
     }
     // No stored header can show that an adopter has sent these writes, so they count as sent.

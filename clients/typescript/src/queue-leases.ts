@@ -21,6 +21,8 @@ interface Lease {
 export class QueueLeases implements QueueLocks {
   readonly detectionMillis = LEASE_MILLIS;
   readonly canExpire = true;
+  readonly isFenceDue = true;
+  readonly allowsUnfencedSends = false;
   readonly #holderId = createRandomId();
   readonly #partition: string;
   readonly #database: Database;

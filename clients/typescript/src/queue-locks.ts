@@ -3,6 +3,12 @@ import { createRandomId } from './write-queue.js';
 
 const LOCK_PREFIX = 'tenure-client/queues/';
 const RUNNING_PREFIX = 'tenure-client/running/';
+const HEARTBEAT_PREFIX = 'tenure-client/heartbeat/';
+const HEARTBEAT_INTERVAL_MILLIS = 1000;
+/** A page whose heartbeat has not changed for this long counts as frozen. */
+const HEARTBEAT_TIMEOUT_MILLIS = 3000;
+/** Well below the time for which an object deduplicates what another page has sent. */
+const MAX_UNFENCED_MILLIS = 60 * 60 * 1000;
 /** A page that is being reloaded may release its lock a little after its successor has started. */
 const RELOAD_TIMEOUT_MILLIS = 500;
 
@@ -16,30 +22,55 @@ export type LockLoss = 'taken' | 'unknown';
 
 /**
  * Decides which page may change and send the stored queues of a lock name. A lock is *running*
- * while the client that has created or resumed its queues runs.
+ * while the client that has created its queues runs.
  */
 export interface QueueLocks {
   /** After this time, the lock of an ended page is free, and that of a running client is listed. */
   readonly detectionMillis: number;
-  /** Whether a page can lose a lock. It must then save periodically, and before it sends. */
+  /** Whether a page can lose a lock while it keeps its copies of the queues. */
   readonly canExpire: boolean;
+  /** Whether another page may have taken over queues since the last fence. */
+  readonly isFenceDue: boolean;
+  /** Whether the queues may be sent although saves fail before their fence. */
+  readonly allowsUnfencedSends: boolean;
   acquireIfFree(name: string): Promise<boolean>;
   /** Holds exactly these locks, each of which is held already or new. */
   setHeldLocks(names: ReadonlySet<string>, runningNames: ReadonlySet<string>): Promise<unknown>;
   /** Returns those of `names` whose clients are known to have run after `sinceMillis`. */
   selectRunning(names: readonly string[], sinceMillis: number): Promise<string[]>;
+  /** Returns the locks that are held by a frozen page, are not running, and cannot expire. */
+  listFrozenLocks?(): Promise<string[]>;
   /** The fence: each save starts with it. */
-  findLostLocks?(tables: Tables): Promise<Map<string, LockLoss>>;
+  findLostLocks(tables: Tables): Promise<Map<string, LockLoss>>;
   /** Each save ends with it. `names` are the locks that have stored queues. */
   renewLocks?(tables: Tables, names: ReadonlySet<string>): void;
 }
 
-/** Web Locks, which the browser releases exactly when their page ends, and which need no quota. */
+/**
+ * Web Locks, which the browser releases exactly when their page ends, and which need no quota.
+ *
+ * A page with locks that are not running also holds a *heartbeat*: a lock whose name lists them,
+ * and changes every second.
+ */
 export class WebLocks implements QueueLocks {
   readonly detectionMillis = 2 * RELOAD_TIMEOUT_MILLIS;
   readonly canExpire = false;
   /** The locks that are held or requested, by name. */
   readonly #requests = new Map<string, { isGranted: Promise<boolean>; release: () => void }>();
+  /** When each heartbeat was first seen, as `performance.now()`. */
+  #heartbeatTimes = new Map<string, number>();
+  /** As `Date.now()`, which advances while the machine sleeps. Undefined without a heartbeat. */
+  #lastHeartbeatMillis: number | undefined;
+  /** The start of the first gap in the heartbeat since the last fence. */
+  #unfencedSinceMillis: number | undefined;
+
+  get isFenceDue(): boolean {
+    return this.#detectHeartbeatGap() !== undefined;
+  }
+
+  get allowsUnfencedSends(): boolean {
+    return Date.now() - (this.#detectHeartbeatGap() ?? Infinity) < MAX_UNFENCED_MILLIS;
+  }
 
   /** Rejects if the browser denies locks. */
   async acquireIfFree(name: string): Promise<boolean> {
@@ -54,6 +85,15 @@ export class WebLocks implements QueueLocks {
 
   setHeldLocks(names: ReadonlySet<string>, runningNames: ReadonlySet<string>): Promise<unknown> {
     const allNames = [...names, ...Array.from(runningNames, (name) => RUNNING_PREFIX + name)];
+    const endedNames = [...names].filter((name) => !runningNames.has(name));
+    this.#detectHeartbeatGap();
+    if (endedNames.length > 0) {
+      this.#lastHeartbeatMillis = Date.now();
+      const tick = Math.floor(Date.now() / HEARTBEAT_INTERVAL_MILLIS);
+      allNames.push(HEARTBEAT_PREFIX + [tick, ...endedNames].join(' '));
+    } else {
+      this.#lastHeartbeatMillis = this.#unfencedSinceMillis = undefined;
+    }
     for (const [name, { release }] of this.#requests) {
       if (!allNames.includes(name)) {
         release();
@@ -75,6 +115,34 @@ export class WebLocks implements QueueLocks {
         (lock) => lock.name === (name.startsWith(LOCK_PREFIX) ? RUNNING_PREFIX : '') + name,
       ),
     );
+  }
+
+  async listFrozenLocks(): Promise<string[]> {
+    const { held = [] } = await navigator.locks.query();
+    const nowMillis = performance.now();
+    this.#heartbeatTimes = new Map(
+      held
+        .map(({ name = '' }) => name)
+        .filter((name) => name.startsWith(HEARTBEAT_PREFIX) && !this.#requests.has(name))
+        .map((name) => [name, this.#heartbeatTimes.get(name) ?? nowMillis]),
+    );
+    return [...this.#heartbeatTimes]
+      .filter(([, seenAtMillis]) => nowMillis - seenAtMillis >= HEARTBEAT_TIMEOUT_MILLIS)
+      .flatMap(([name]) => name.split(' ').slice(1));
+  }
+
+  findLostLocks(): Promise<Map<string, LockLoss>> {
+    this.#lastHeartbeatMillis &&= Date.now();
+    this.#unfencedSinceMillis = undefined;
+    return Promise.resolve(new Map<string, LockLoss>());
+  }
+
+  #detectHeartbeatGap(): number | undefined {
+    const lastMillis = this.#lastHeartbeatMillis ?? Infinity;
+    if (Date.now() - lastMillis >= HEARTBEAT_TIMEOUT_MILLIS - HEARTBEAT_INTERVAL_MILLIS) {
+      this.#unfencedSinceMillis ??= lastMillis;
+    }
+    return this.#unfencedSinceMillis;
   }
 }
 

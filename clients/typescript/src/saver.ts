@@ -10,8 +10,8 @@ import { Database, type Tables } from './indexed-db.js';
 import { QueueLeases } from './queue-leases.js';
 import { WebLocks, type QueueLocks } from './queue-locks.js';
 import { eraseDeletedQueues, obtainPermitId } from './queue-records.js';
-import { completeSignOuts, eraseDeletedMirrors } from './stored-mirror.js';
-import { StoredQueues, type QueueClient } from './stored-queues.js';
+import { completeSignOuts, eraseVoidMirrors, hasRevocations } from './stored-mirror.js';
+import { StoredQueues, type EndedQueues, type QueueClient } from './stored-queues.js';
 
 const POLL_INTERVAL_MILLIS = { opening: 50, waiting: 250, running: 1000 };
 /** How long the writes that `open` has loaded are kept for the page's next client. */
@@ -23,7 +23,6 @@ const RETRY_DELAY_MILLIS = { min: 250, max: 10_000 };
 export interface SaverClient extends QueueClient {
   readonly adoptsWrites: boolean;
   getGeneration(): number | undefined;
-  isConnected(): boolean;
   closeAsDeleted(): void;
   /** Writes the changes of the mirrors. Without `includesContent`, it only erases. */
   saveMirrors(tables: Tables, includesContent: boolean): Promise<void>;
@@ -98,7 +97,7 @@ export class Saver {
     return this.#enqueueTask(async () => {
       await completeSignOuts(this.#database);
       this.#permitId = await obtainPermitId(this.#database);
-      this.#hasNewDeletion ||= hasDeletions();
+      this.#hasNewDeletion ||= hasDeletions() || hasRevocations();
       await this.#eraseVoidData();
     });
   }
@@ -133,10 +132,10 @@ export class Saver {
     await this.#enqueueTask(() => this.queues.eraseDiscarded());
   }
 
-  addClient(client: SaverClient, lockName: string, endedIds: string[]): void {
+  addClient(client: SaverClient, lockName: string, ended: EndedQueues): void {
     this.#clients.add(client);
     PAGE_EVENT_TYPES.forEach((type) => addEventListener(type, this.#handlePageTransition));
-    this.queues.addClient(client, lockName, endedIds, client.adoptsWrites);
+    this.queues.addClient(client, lockName, ended, client.adoptsWrites);
     if (client.adoptsWrites) {
       if (performance.now() >= this.#reservedUntilMillis) {
         void this.#enqueueTask(() => this.#adoptQueues([client]));
@@ -184,20 +183,29 @@ export class Saver {
     void this.#enqueueTask(async () => {
       clearTimeout(this.#pollTimer);
       this.#pollTimer = undefined;
-      this.#applyErasures();
+      this.applyErasures();
       const clients = [...this.#clients];
       await this.#adoptQueues(
         clients.filter((client) => client.adoptsWrites && client.isConnected()),
       );
       if (
         hasUnsavedDeletion(this.#partition) ||
-        (this.#locks.canExpire
+        (this.#locks.isFenceDue
           ? !this.queues.isEmpty
           : this.queues.hasDiscardedQueues || this.queues.needsSave())
       ) {
         void this.requestSave();
       }
     });
+  }
+
+  /** Applies what other pages have recorded about the clients and queues of this one. */
+  applyErasures(): void {
+    [...this.#clients]
+      .filter((client) => isDeleted(this.#partition, client.getGeneration()))
+      .forEach((client) => client.closeAsDeleted());
+    this.queues.discardVoidQueues();
+    this.queues.holdAmbiguousQueues();
   }
 
   get #hasWork(): boolean {
@@ -247,6 +255,11 @@ export class Saver {
     if (clients.length === 0) {
       return;
     }
+    if (clients.some((client) => client.isConnected() && this.queues.isWaiting(client))) {
+      await this.queues
+        .takeOverFrozenQueues()
+        .catch((error: unknown) => this.#recordFailure(error));
+    }
     await this.queues.loadQueues().catch((error: unknown) => this.#recordFailure(error));
     for (const client of clients) {
       const isWaiting = this.queues.isWaiting(client);
@@ -255,13 +268,6 @@ export class Saver {
       }
       client.onSaved();
     }
-  }
-
-  #applyErasures(): void {
-    [...this.#clients]
-      .filter((client) => isDeleted(this.#partition, client.getGeneration()))
-      .forEach((client) => client.closeAsDeleted());
-    this.queues.discardVoidQueues();
   }
 
   /** Has its own transactions, which a full quota does not abort. */
@@ -286,7 +292,7 @@ export class Saver {
   }
 
   async #save(): Promise<boolean> {
-    this.#applyErasures();
+    this.applyErasures();
     this.#queuedSave = undefined;
     const clients = [...this.#clients, ...this.#closedClients];
     const hasWork = this.#hasWork || this.#hasNewDeletion;
@@ -326,7 +332,7 @@ export class Saver {
       };
       const applyDeletion = async (tables: Tables) => {
         await loadDeletion(tables, this.#partition);
-        this.#applyErasures();
+        this.applyErasures();
       };
       await this.queues.save(applyDeletion, saveMirrors);
       await this.queues.eraseDiscarded();
@@ -352,7 +358,7 @@ export class Saver {
 }
 
 function eraseDeletedData(tables: Tables): Promise<unknown> {
-  return Promise.all([eraseDeletedMirrors(tables), eraseDeletedQueues(tables)]);
+  return Promise.all([eraseVoidMirrors(tables), eraseDeletedQueues(tables)]);
 }
 
 /** Asks the browser not to evict the origin's data. It may refuse, or ask the user. */

@@ -15,6 +15,9 @@ import type { Position } from './position.js';
 /** localStorage has an item for each principal whose mirrors are not erased yet. */
 const PENDING_SIGN_OUT_PREFIX = 'tenure-client/sign-out/';
 
+/** localStorage has the time at which each partition's mirrors were last declared void. */
+const REVOCATION_PREFIX = 'tenure-client/revoked/';
+
 /** Under which conditions a mirror may be shown. Earlier libraries store neither field. */
 interface MirrorAccess {
   readonly generation?: number | undefined;
@@ -30,7 +33,9 @@ export async function readMirrors(
   partition: string,
   includesExpired: boolean,
 ): Promise<LoadedMirror[]> {
-  const headers = await readValues<MirrorHeader>(tables.mirrors, partition);
+  const headers = (await readValues<MirrorHeader>(tables.mirrors, partition)).filter(
+    ({ savedAtMillis = 0 }) => !precedesRevocation(partition, savedAtMillis),
+  );
   const lastGeneration = Math.max(...headers.map(({ generation = -1 }) => generation));
   return Promise.all(
     headers
@@ -52,15 +57,32 @@ export function eraseMirrors(
   tables.entries.delete(createPrefixRange(...key));
 }
 
-/** Deletes every principal's mirrors that may be of a deleted object. */
-export async function eraseDeletedMirrors(tables: Tables): Promise<void> {
+/** Voids the stored mirrors synchronously, because a listener may unload the page at once. */
+export function recordRevocation(partition: string): void {
+  writeItem(REVOCATION_PREFIX + partition, String(Date.now()));
+}
+
+export function precedesRevocation(partition: string, timeMillis: number): boolean {
+  return timeMillis <= Number(readItem(REVOCATION_PREFIX + partition) ?? -1);
+}
+
+export function hasRevocations(): boolean {
+  return listKeySuffixes(REVOCATION_PREFIX).length > 0;
+}
+
+/** Deletes every principal's mirrors that are revoked, or may be of a deleted object. */
+export async function eraseVoidMirrors(tables: Tables): Promise<void> {
   const [keys, headers] = await Promise.all([
     readKeys(tables.mirrors),
     readValues<MirrorHeader>(tables.mirrors),
   ]);
   headers.forEach(({ prefix, generation, savedAtMillis = 0 }, index) => {
     const partition = keys[index]?.[0] ?? '';
-    if (isDeleted(partition, generation) || precedesDeletion(partition, savedAtMillis)) {
+    if (
+      isDeleted(partition, generation) ||
+      precedesDeletion(partition, savedAtMillis) ||
+      precedesRevocation(partition, savedAtMillis)
+    ) {
       eraseMirrors(tables, partition, prefix);
     }
   });

@@ -1,6 +1,7 @@
 import { DELETION_CAUSE, isDeleted, precedesDeletion } from './deletions.js';
 import { readKeys, type Database, type Tables } from './indexed-db.js';
 import { readItem, writeItem } from './local-storage.js';
+import { isOvertaken, OVERTAKEN_CAUSE, recordOvertaking } from './overtaken-queues.js';
 import { QueueCopy, type QueueSender } from './queue-copy.js';
 import { createLockName, type LockLoss, type QueueLocks } from './queue-locks.js';
 import {
@@ -12,6 +13,7 @@ import {
   writeTombstones,
   type QueueHeader,
 } from './queue-records.js';
+import { moveQueues, readMovedLockName } from './queue-takeover.js';
 import {
   createRandomId,
   WriteQueue,
@@ -28,6 +30,9 @@ const TAKEOVER_CAUSE = { code: 'taken_over', message: 'another tab has taken ove
 export interface QueueClient extends QueueSender {
   readonly configuredPrincipal: string | undefined;
   listQueues(): readonly WriteQueue[];
+  isConnected(): boolean;
+  /** Holds the writes of `queues`, which are pending. */
+  holdQueues(queues: readonly WriteQueue[], cause: HoldCause): void;
   /**
    * Continues the queues of ended clients. Calls `onAdded` before any event or Send for them.
    * `isFirstAdoption`: the client has sent no write yet, and its own may build on theirs.
@@ -37,12 +42,15 @@ export interface QueueClient extends QueueSender {
   dropQueues(queues: readonly WriteQueue[], cause: HoldCause): void;
 }
 
+/** What a store has learned at its `open` about the queues of ended clients in other pages. */
+export type EndedQueues = { clientIds: string[] } | { unreadableAtMillis: number };
+
 interface Author {
   /** The lock of the queues that the client creates. */
   lockName: string;
-  /** Those of the queues that it has resumed. */
-  resumedLockNames: string[];
   predecessorIds: string[];
+  /** Set until its first Send if it may have unknown predecessors. */
+  unreadableAtMillis: number | undefined;
 }
 
 type Copy = QueueCopy<QueueClient>;
@@ -53,7 +61,8 @@ type OrderedQueue = Pick<QueueHeader, 'clientId' | 'lockName' | 'predecessorIds'
  *
  * Invariant: a client's predecessors are the queues that its page knew to be ended when the client
  * was created. Its own queues are neither sent nor adopted while a predecessor is pending in another
- * client. An adopted queue never waits, so clients cannot wait for each other.
+ * client, and a failed read does not end that wait. An adopted queue never waits, so clients cannot
+ * wait for each other.
  *
  * The asynchronous methods must not overlap.
  */
@@ -107,19 +116,19 @@ export class StoredQueues {
     return lockName;
   }
 
-  /** Adds a client that follows the queues `endedIds` and all ended ones of this page. */
-  addClient(client: QueueClient, lockName: string, endedIds: string[], resumes: boolean): void {
+  /** Adds a client that follows the queues `ended` and all ended ones of this page. */
+  addClient(client: QueueClient, lockName: string, ended: EndedQueues, resumes: boolean): void {
+    const endedIds = 'clientIds' in ended ? ended.clientIds : [];
+    const unreadableAtMillis = 'clientIds' in ended ? undefined : ended.unreadableAtMillis;
     const ownLockNames = Array.from(this.#authors.values(), (author) => author.lockName);
     const localIds = [...this.#copies.values()]
       .filter(({ origin }) => !ownLockNames.includes(origin.lockName))
       .map(({ clientId }) => clientId);
     const predecessorIds = [...new Set([...endedIds, ...localIds, ...this.#releasedIds])];
-    const author: Author = { lockName, resumedLockNames: [], predecessorIds };
-    this.#authors.set(client, author);
+    this.#authors.set(client, { lockName, predecessorIds, unreadableAtMillis });
     this.#reservedLockNames.delete(lockName);
     if (resumes) {
       this.handOverQueues(client, true);
-      author.resumedLockNames = this.#listCopies(client).map(({ origin }) => origin.lockName);
     }
     void this.#updateLocks();
   }
@@ -145,7 +154,14 @@ export class StoredQueues {
     );
   }
 
-  getSendLimits(queue: WriteQueue): SendLimits {
+  /** Precedes each attempt of `client` to send the writes of `queue`. */
+  prepareSends(client: QueueClient, queue: WriteQueue): SendLimits {
+    const author = this.#authors.get(client);
+    if (author?.unreadableAtMillis !== undefined && queue.waitingCount > 0) {
+      const knownIds = [...this.#copies.keys(), ...author.predecessorIds];
+      recordOvertaking(this.#partition, { timeMillis: author.unreadableAtMillis, knownIds });
+      author.unreadableAtMillis = undefined;
+    }
     const limits = this.#copies.get(queue.clientId)?.getSendLimits() ?? {
       releasedThrough: queue.getProgress().confirmedThrough,
       sendableThrough: Infinity,
@@ -189,14 +205,30 @@ export class StoredQueues {
         }
       }
       return headers.filter(({ clientId }) => !this.#copies.has(clientId));
-    } catch (error) {
-      // A client whose database cannot be read keeps sending.
-      this.#foreignIds.clear();
-      this.#forgetFinishedQueues();
-      throw error;
     } finally {
       candidateNames.forEach((name) => this.#reservedLockNames.delete(name));
       void this.#updateLocks();
+    }
+  }
+
+  /** Makes the ended clients' pending queues that frozen pages have loadable. */
+  async takeOverFrozenQueues(): Promise<void> {
+    const lockNames = (await this.#locks.listFrozenLocks?.()) ?? [];
+    if (lockNames.length > 0) {
+      await this.#database.runTransaction('readwrite', (tables) =>
+        moveQueues(tables, this.#partition, lockNames),
+      );
+    }
+  }
+
+  /** Holds the queues that have become unsafe to send while their clients were not connected. */
+  holdAmbiguousQueues(): void {
+    this.#trackQueues();
+    for (const copy of [...this.#copies.values()]) {
+      const cause = copy.isPending && !copy.sender?.isConnected() && this.#findHoldCause(copy);
+      if (cause) {
+        copy.sender?.holdQueues([copy.queue], cause);
+      }
     }
   }
 
@@ -275,8 +307,8 @@ export class StoredQueues {
     this.#hasPassedFence = false;
     await this.#runSave(async (tables) => {
       await prepare(tables);
-      const losses = (await this.#locks.findLostLocks?.(tables)) ?? new Map<string, LockLoss>();
-      const takenIds = await this.#findReplacedQueues(tables);
+      const losses = await this.#locks.findLostLocks(tables);
+      const takenIds = await this.#findTakenQueues(tables);
       const storedKeys = await readKeys(tables.queues, this.#partition);
       if (losses.size + takenIds.size > 0) {
         this.#handleLostLocks(losses, takenIds);
@@ -307,7 +339,7 @@ export class StoredQueues {
 
   /** Lets the clients send on. A full quota aborts each transaction with a put, and no other. */
   async handleFailedSave(isQuotaFull: boolean): Promise<void> {
-    const isOwner = this.#hasPassedFence || !this.#locks.canExpire;
+    const isOwner = this.#hasPassedFence || this.#locks.allowsUnfencedSends;
     const answered = [...this.#copies.values()].filter(({ isAnswered }) => isAnswered);
     this.#copies.forEach((copy) => copy.handleFailedSave(isOwner));
     if (isQuotaFull && answered.length > 0) {
@@ -346,11 +378,21 @@ export class StoredQueues {
     }
   }
 
-  /** Returns the ids of the copies that an earlier holder has replaced. */
-  async #findReplacedQueues(tables: Tables): Promise<Set<string>> {
-    const clientIds = this.#locks.canExpire ? [...this.#copies.keys()] : [];
-    const isReplaced = await Promise.all(clientIds.map((id) => hasTombstone(tables, id)));
-    return new Set(clientIds.filter((_, index) => isReplaced[index]));
+  /** Returns the ids of the copies that another page has moved, or an earlier holder has replaced. */
+  async #findTakenQueues(tables: Tables): Promise<Set<string>> {
+    const copies = [...this.#copies.values()];
+    const isTaken = await Promise.all(
+      copies.map(async ({ clientId, origin }) => {
+        const lockName = this.#locks.canExpire
+          ? origin.lockName
+          : await readMovedLockName(tables, clientId);
+        return (
+          lockName !== undefined &&
+          (lockName !== origin.lockName || (await hasTombstone(tables, clientId)))
+        );
+      }),
+    );
+    return new Set(copies.filter((_, index) => isTaken[index]).map(({ clientId }) => clientId));
   }
 
   /** The new holder continues the stored writes. Those that it may lack are held as `unknown`. */
@@ -412,10 +454,7 @@ export class StoredQueues {
     }
     const states = adopted.map((copy) => {
       const state = copy.getState();
-      const mayBeDeleted =
-        state.generation === undefined &&
-        precedesDeletion(this.#partition, copy.origin.createdAtMillis);
-      return mayBeDeleted ? { ...state, holdCause: state.holdCause ?? DELETION_CAUSE } : state;
+      return { ...state, holdCause: state.holdCause ?? this.#findHoldCause(copy) };
     });
     client.adoptQueues(states, isFirstAdoption, () => {
       for (const queue of client.listQueues()) {
@@ -425,6 +464,19 @@ export class StoredQueues {
         }
       }
     });
+  }
+
+  #findHoldCause({ clientId, origin, queue, sender }: Copy): HoldCause | undefined {
+    if (
+      queue.generation === undefined &&
+      precedesDeletion(this.#partition, origin.createdAtMillis)
+    ) {
+      return DELETION_CAUSE;
+    }
+    const hasEnded = !sender || this.#authors.get(sender)?.lockName !== origin.lockName;
+    return hasEnded && isOvertaken(this.#partition, clientId, origin.createdAtMillis)
+      ? OVERTAKEN_CAUSE
+      : undefined;
   }
 
   #addIdleCopy(copy: Copy): void {
@@ -521,7 +573,7 @@ export class StoredQueues {
       ...authors.map(({ lockName }) => lockName),
       ...[...this.#copies.values(), ...this.#discarded].map(({ origin }) => origin.lockName),
     ]);
-    const runningNames = authors.flatMap((author) => [author.lockName, ...author.resumedLockNames]);
+    const runningNames = authors.map(({ lockName }) => lockName);
     const update = this.#locks.setHeldLocks(names, new Set(runningNames));
     update.catch(() => undefined);
     return update;

@@ -237,13 +237,12 @@ test('a running tab holds the adopted writes of a lost history, and keeps its ow
   browser.network.setOnline(false);
   await sendAndFlush(author, 'a/offline=1');
   browser.object.restart(1);
-  browser.storage.fault = 'unavailable';
-  author.crash();
+  author.freezeAll();
   browser.network.setOnline(true);
-  const { client } = await browser.openTab();
+  const { client } = await browser.openTab({ loadsMirrors: false });
   await browser.waitFor(Promise.all([client.send('a/2=new'), client.send('a/3=new')]));
 
-  browser.storage.fault = 'none';
+  author.crash();
   await browser.waitUntil(() => client.listHeldWrites().length > 0);
 
   expect(describeHeldWrites(client)).toEqual(['a/offline=1 history_diverged refused']);
@@ -543,6 +542,25 @@ test.each([0, 2, 5, 10, 20].flatMap((delayMillis) => [0, 2].map((count) => [dela
     expect(await listUnsentObjects()).toEqual([]);
   },
 );
+
+test('keeps the first mebibyte of the unsaved writes of a page that is unloaded', async () => {
+  const tab = await openSyncedTab();
+  browser.network.setOnline(false);
+  const payloads = [1, 2, 3].map((index) => `a/${index}=`.padEnd(400_000, '.'));
+  [...payloads, 'a/later=1'].forEach((payload) => void tab.client.send(payload));
+
+  tab.dispatchEvent('pagehide');
+  tab.crash();
+
+  browser.network.setOnline(true);
+  await browser.waitFor((await browser.openTab()).client.send('a/last=1'));
+  expect(listAppliedPayloads().map((payload) => payload.split('=')[0])).toEqual([
+    'a/first',
+    'a/1',
+    'a/2',
+    'a/last',
+  ]);
+});
 
 test('keeps the write of a page that is unloaded as soon as its client exists', async () => {
   const tab = await browser.openTab();
@@ -911,7 +929,99 @@ test('the late client of an unused store gets its writes, also while offline', a
   expect(writes).toHaveLength(1);
 });
 
-test('does not wait for the writes that a frozen tab has resumed', async () => {
+test('sends its writes after those that another tab has resumed', async () => {
+  const author = await openSyncedTab();
+  browser.network.setOnline(false);
+  await sendAndFlush(author, 'a/title=old');
+  author.crash();
+  const resumer = await browser.openTab();
+  // The resumer's reconnect delay grows, so the next client connects first.
+  await browser.advanceTime(30_000);
+  const { openStore, createClient } = createStoreFactory(browser.openPage());
+  const nextStore = await browser.waitFor(openStore());
+  browser.network.setOnline(true);
+
+  await browser.waitFor(createClient(nextStore).send('a/title=new'));
+
+  expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/title=old', 'a/title=new']);
+  await expect(resumer.client.resumedWrites[0]).resolves.toBeDefined();
+});
+
+/** Returns an offline tab that has resumed a write, and whose token provider does not answer. */
+async function openBlockedResumer(): Promise<Tab & { resolveToken: (token: string) => void }> {
+  const author = await openSyncedTab();
+  browser.network.setOnline(false);
+  await sendAndFlush(author, 'a/title=old');
+  author.crash();
+  let resolveToken!: (token: string) => void;
+  const token = new Promise<string>((resolve) => (resolveToken = resolve));
+  const tab = await openClient(browser.openPage(), { token: () => token });
+  browser.network.setOnline(true);
+  return { ...tab, resolveToken };
+}
+
+test("keeps waiting for another tab's resumed write while its reads of the store fail", async () => {
+  const resumer = await openBlockedResumer();
+  const answer = (await browser.openTab()).client.send('a/title=new');
+  browser.storage.fault = 'unavailable';
+  await browser.advanceTime(20_000);
+
+  browser.storage.fault = 'none';
+  resumer.resolveToken('first');
+
+  await browser.waitFor(answer);
+  expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/title=old', 'a/title=new']);
+});
+
+test.each([
+  [200, ['a/title=old', 'a/title=new'], []],
+  [5000, ['a/title=new'], ['a/title=old store_failed refused']],
+])(
+  'sends no older write after a newer one if the store fails for %i ms from the open',
+  async (failureMillis, expectedPayloads, expectedHeldWrites) => {
+    const author = await openSyncedTab();
+    browser.network.setOnline(false);
+    await sendAndFlush(author, 'a/title=old');
+    author.crash();
+    browser.network.setOnline(true);
+    browser.storage.fault = 'unavailable';
+    setTimeout(() => (browser.storage.fault = 'none'), failureMillis);
+
+    const tab = await browser.openTab();
+    await browser.waitFor(tab.client.send('a/title=new'));
+    await browser.advanceTime(1000);
+    tab.crash();
+    await browser.advanceTime(failureMillis);
+    const { client } = await browser.openTab();
+    await browser.waitUntil(() => client.pendingWriteCount === 0);
+
+    expect(listAppliedPayloads()).toEqual(['a/first=1', ...expectedPayloads]);
+    expect(describeHeldWrites(client)).toEqual(expectedHeldWrites);
+  },
+);
+
+test.each(['none', 'unavailable'] as const)(
+  'a frozen tab does not repeat a write that was taken over a day ago, with the fault %s',
+  async (fault) => {
+    const frozen = await openBlockedResumer();
+    const resumeTab = frozen.freezeAll();
+    await browser.waitFor((await browser.openTab()).client.send('a/title=new'));
+    await browser.sleep(25 * HOUR_MILLIS);
+
+    browser.storage.fault = fault;
+    resumeTab();
+    frozen.resolveToken('first');
+    await browser.advanceTime(20_000);
+    browser.storage.fault = 'none';
+    await browser.waitUntil(() => frozen.client.pendingWriteCount === 0);
+
+    await expect(frozen.client.resumedWrites[0]).rejects.toMatchObject({ code: 'taken_over' });
+    expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/title=old', 'a/title=new']);
+    expect(await listUnsentObjects()).toEqual([]);
+  },
+);
+
+test('takes over the writes that a frozen tab has resumed', async () => {
   const author = await openSyncedTab();
   browser.network.setOnline(false);
   await sendAndFlush(author, 'a/resumed=1');
@@ -921,7 +1031,7 @@ test('does not wait for the writes that a frozen tab has resumed', async () => {
 
   await browser.waitFor((await browser.openTab()).client.send('a/own=1'));
 
-  expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/own=1']);
+  expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/resumed=1', 'a/own=1']);
 });
 
 /** Opens two tabs together. The first resumes a write `delayMillis` after its `open`, and freezes. */
@@ -945,17 +1055,14 @@ async function sendBesideFrozenTab(delayMillis: number): Promise<void> {
   await browser.waitFor(client.send('a/own=1'));
 }
 
-test.each([200, 700])(
-  'does not wait for a write that a frozen tab has resumed %i ms into the open',
+test.each([200, 700, 2000])(
+  'takes over a write that a frozen tab has resumed %i ms after the start of the open',
   async (delayMillis) => {
     await sendBesideFrozenTab(delayMillis);
 
-    expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/own=1']);
+    expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/resumed=1', 'a/own=1']);
   },
 );
-
-test('does not wait for a write that a frozen tab has resumed after the open', () =>
-  expectFailure('not true after 120 simulated seconds', () => sendBesideFrozenTab(2000)));
 
 /** Leaves a write that only localStorage has, and the network offline. */
 async function leaveUnsavedWrite(): Promise<void> {
@@ -1362,6 +1469,58 @@ test('a navigation in the handler of object_deleted does not cancel the erasure'
 
   expect(await countStoredEntries()).toBe(0);
 });
+
+test('a navigation in the handler of a revocation does not cancel the erasure', async () => {
+  const tab = await openSyncedTab();
+  tab.client.on('status', () => {
+    tab.dispatchEvent('pagehide');
+    tab.crash();
+  });
+
+  browser.object.setRefusal('first', 'closed_4403');
+  await browser.waitUntil(() => tab.client.status === 'closed');
+
+  expect(await countStoredEntries({ loadsMirrors: true })).toBe(0);
+  browser.storage.clearLocalStorage();
+  expect(await countStoredEntries()).toBe(0);
+});
+
+test('a disconnected tab does not save a revoked mirror again, and an admitted one does', async () => {
+  const disconnected = await openStaleTab();
+  const tab = await openSyncedTab();
+  browser.object.setRefusal('first', 'forbidden');
+  await browser.waitUntil(() => tab.client.status === 'closed');
+  await browser.advanceTime(1000);
+
+  await browser.waitFor(disconnected.store.flush());
+
+  expect(await countStoredEntries()).toBe(0);
+  browser.object.setRefusal('first', undefined);
+  browser.network.setOnline(true);
+  await openSyncedTab();
+  expect(await countStoredEntries()).toBe(2);
+});
+
+test.each([0, 3000])(
+  'a tab without a Welcome holds its write if it connects %i ms after object_deleted',
+  async (delayMillis) => {
+    let resolveToken!: (token: string) => void;
+    const token = new Promise<string>((resolve) => (resolveToken = resolve));
+    const author = await openClient(browser.openPage(), { token: () => token });
+    await sendAndFlush(author, 'a/offline=1');
+    const connected = await openSyncedTab();
+    browser.object.delete();
+    await browser.waitUntil(() => connected.client.status === 'closed');
+    await browser.advanceTime(delayMillis);
+
+    resolveToken('first');
+
+    await browser.waitUntil(() => author.client.status === 'connected');
+    await browser.advanceTime(1000);
+    expect(describeHeldWrites(author.client)).toEqual(['a/offline=1 object_deleted refused']);
+    expect(listAppliedPayloads()).toEqual([]);
+  },
+);
 
 /** Holds and discards the write of {@link leaveUnsavedWrite} in a tab, which then ends. */
 async function discardHeldWriteWithFullQuota(): Promise<void> {

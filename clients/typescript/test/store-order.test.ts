@@ -94,12 +94,9 @@ class LifecycleRun {
 
   #createClient(opened: OpenedStore): void {
     const { page, store, endedWrites } = opened;
-    // The writes that another tab has resumed count as that tab's.
     const predecessors = this.#listEndedWrites().filter(
       (write) =>
-        write.author.page === page ||
-        write.resumingPages.has(page) ||
-        (endedWrites.includes(write) && write.resumingPages.size === 0),
+        write.author.page === page || write.resumingPages.has(page) || endedWrites.includes(write),
     );
     const client = new page.library.TenureClient({
       urls: ['http://127.0.0.1:1'],
