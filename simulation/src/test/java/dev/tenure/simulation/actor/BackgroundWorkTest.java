@@ -157,6 +157,7 @@ class BackgroundWorkTest {
         .isInstanceOf(ServerFrame.Confirm.class);
 
     assertThat(socket.waitFor(ServerFrame.Close.class).error().code()).isEqualTo("object_deleted");
+    fleet.waitUntil("the object is erased", () -> fleet.findResidentOwner(FIRST).isEmpty());
     assertThat(fleet.get(FIRST, "get").body()).isEmpty();
     fleet.post(FIRST, "send second append a 3");
     fleet.runFor(Duration.ofMinutes(6));

@@ -11,7 +11,9 @@ import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.wire.ServerFrame;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -73,6 +75,25 @@ class DeletionTest {
     fleet.runFor(Duration.ofSeconds(20));
 
     assertThat(fleet.get(FIRST, "get").position()).isEqualTo(deletion);
+    fleet.setUnavailablePrefix(null);
+    checkErased(fleet);
+  }
+
+  @Test
+  void closesSocketsAfterTheConfirmationWhileTheOutboxIsBlocked() {
+    ObjectFleet fleet = ObjectFleet.start(ScriptedObject::new);
+    TestSocket idle = fleet.connect(FIRST, "idle");
+    TestSocket sender = fleet.connect(FIRST, "sender");
+    sender.send("put a 1");
+    fleet.setUnavailablePrefix(HistoryKeys.getHeadKey(ObjectKey.of(new ObjectId("test", "other"))));
+
+    assertThat(sender.send("send other get;delete-object")).isInstanceOf(ServerFrame.Confirm.class);
+
+    for (TestSocket socket : List.of(idle, sender)) {
+      assertThat(socket.waitFor(ServerFrame.Close.class).error().code())
+          .isEqualTo("object_deleted");
+    }
+    assertThat(fleet.get(FIRST, "get").status()).isEqualTo(410);
     fleet.setUnavailablePrefix(null);
     checkErased(fleet);
   }

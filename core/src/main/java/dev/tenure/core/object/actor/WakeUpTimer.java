@@ -5,6 +5,7 @@ import dev.tenure.core.object.model.PurgeRequest;
 import dev.tenure.core.object.ownership.ResidentObject;
 import dev.tenure.core.object.turn.ActorHandle;
 import dev.tenure.core.object.turn.AlarmWork;
+import dev.tenure.core.object.turn.Effect;
 import dev.tenure.core.object.turn.LostConnections;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.Scheduler;
@@ -54,6 +55,7 @@ final class WakeUpTimer {
 
   /** Reads {@code state}, between turns. */
   void refresh(StateView state) {
+    boolean wasDeleted = isDeleted;
     isDeleted = state.getSystemValue(LifecycleMarks.DELETED) != null;
     var alarms = state.scanAlarms();
     long nextMillis =
@@ -74,6 +76,11 @@ final class WakeUpTimer {
     if (!isErasureDue && !hasOutboxEntries && isDeleted) {
       isErasureDue = true;
       actor.getOwned().requireLatestFormat(this::startErasure);
+    }
+    if (isDeleted && !wasDeleted && !isErasing) {
+      // The erasure would close the sockets, but its wait for the outbox or the format is
+      // unbounded.
+      runAfterOutput(() -> actor.getSessions().endAll(true));
     }
   }
 
@@ -148,18 +155,25 @@ final class WakeUpTimer {
 
   private void startErasure() {
     isErasing = true;
-    actor.getScheduler().defer(this::eraseAfterOutput);
+    runAfterOutput(() -> actor.getOwned().delete());
   }
 
-  private void eraseAfterOutput() {
-    if (!actor.isStopping()) {
-      actor.submitOutput(
-          _ -> {
-            if (!actor.isStopping()) {
-              actor.getOwned().delete();
-            }
-          });
-    }
+  /** Runs {@code task} after the output of the last turn, unless the object stops first. */
+  private void runAfterOutput(Runnable task) {
+    Effect effect =
+        _ -> {
+          if (!actor.isStopping()) {
+            task.run();
+          }
+        };
+    actor
+        .getScheduler()
+        .defer(
+            () -> {
+              if (!actor.isStopping()) {
+                actor.submitOutput(effect);
+              }
+            });
   }
 
   private void arm() {
