@@ -61,6 +61,10 @@ final class ChangePageCache {
       this.byteCount = byteCount;
     }
 
+    List<WriteRecord> getRecords() {
+      return records;
+    }
+
     long getLastSequence() {
       return records.getLast().position().sequence();
     }

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the changes that a client has missed, from the object's history. It sends the snapshot at
- * their end instead if they turn out to be longer, or if the history is slow, as in a bucket
- * outage.
+ * their end instead if they fail their {@link CatchUpCheck}, if they turn out to be longer, or if
+ * the history is slow, as in a bucket outage.
  *
  * <p>Thread: the object's shard.
  */
@@ -21,6 +21,7 @@ final class ChangeTransfer implements Transfer {
   private final ChangePageCache pages;
   private final List<String> prefixes;
   private final StateSnapshot snapshot;
+  private final CatchUpCheck check;
 
   private List<ChangePageCache.Run> runs = List.of();
   private long sentSequence;
@@ -34,12 +35,14 @@ final class ChangeTransfer implements Transfer {
       ChangePageCache pages,
       List<String> prefixes,
       long afterSequence,
+      long subscribedSequence,
       StateSnapshot snapshot) {
     this.context = context;
     this.pages = pages;
     this.prefixes = prefixes;
     this.sentSequence = afterSequence;
     this.snapshot = snapshot;
+    check = new CatchUpCheck(context.memory(), prefixes, afterSequence, subscribedSequence);
   }
 
   @Override
@@ -74,6 +77,7 @@ final class ChangeTransfer implements Transfer {
   @Override
   public void close() {
     isClosed = true;
+    check.close();
     setRuns(List.of());
     if (fallback != null) {
       fallback.close();
@@ -83,16 +87,21 @@ final class ChangeTransfer implements Transfer {
   private void readPage(Runnable onReady) {
     isReading = true;
     Cancellable timeout = context.scheduler().schedule(READ_TIMEOUT_NANOS, () -> fallBack(onReady));
+    long afterSequence = check.isComplete() ? sentSequence : check.getCheckedSequence();
     pages.readAfter(
-        sentSequence,
+        afterSequence,
         () -> fallback == null && !isClosed,
         page -> {
           timeout.cancel();
           isReading = false;
-          setRuns(fallback == null && !isClosed ? page : List.of());
-          if (page.isEmpty()) {
+          if (fallback != null || isClosed) {
+            return;
+          }
+          if (page.isEmpty() || (!check.isComplete() && !check.checkRuns(page))) {
             fallBack(onReady);
           } else {
+            // A check of several pages is followed by another read from the first one.
+            setRuns(check.isComplete() && afterSequence == sentSequence ? page : List.of());
             onReady.run();
           }
         });
@@ -104,6 +113,7 @@ final class ChangeTransfer implements Transfer {
 
   private void fallBack(Runnable onReady) {
     setRuns(List.of());
+    check.close();
     if (fallback == null && !isClosed) {
       context.events().recordEvent("subscription_fell_back_to_state");
       fallback = new EncodedState(context, prefixes, snapshot).openTransfer();

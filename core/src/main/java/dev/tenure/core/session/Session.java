@@ -63,6 +63,13 @@ public final class Session implements SessionInput {
   private @Nullable Runnable endListener;
   private ConnectionState state = ConnectionState.INITIAL;
   private List<ClientFrame.Mirror> mirrors = List.of();
+
+  /** Until the first state, the prefixes to which an earlier socket or owner had subscribed. */
+  private List<String> continuedPrefixes = List.of();
+
+  /** No current subscription of the connection has started after this write. */
+  private long subscribedSequence;
+
   private @Nullable ChargedQueue<ClientFrame> heldInput;
   private @Nullable EphemeralSender ephemerals;
   private boolean isAccepted;
@@ -215,7 +222,11 @@ public final class Session implements SessionInput {
           newState.prefixes().stream()
               .filter(prefix -> !oldState.prefixes().contains(prefix))
               .toList();
-      subscriptions.synchronizePrefixes(writer, added, mirrors, snapshot, this::fail);
+      if (!continuedPrefixes.containsAll(added)) {
+        subscribedSequence = snapshot.getPosition().sequence();
+      }
+      subscriptions.synchronizePrefixes(
+          writer, added, mirrors, subscribedSequence, snapshot, this::fail);
       // After any State, none of the client's mirrors is live until its next Synced.
       newState.prefixes().stream()
           .filter(oldState.prefixes()::contains)
@@ -224,6 +235,7 @@ public final class Session implements SessionInput {
                   writer.sendFrame(new ServerFrame.Synced(prefix, snapshot.getPosition()), 0));
     }
     mirrors = List.of();
+    continuedPrefixes = List.of();
     if (!Arrays.equals(newState.presence(), oldState.presence())) {
       table.announcePresence(this, newState.presence());
     }
@@ -264,8 +276,16 @@ public final class Session implements SessionInput {
     writer.runAfterTransfers(() -> fail(REPLACED));
   }
 
-  /** Takes over the presence of {@code predecessor} without an announcement. */
-  public void inheritPresence(Session predecessor) {
+  /** Entitles this session to all changes since {@code saved}. Precedes {@link #applyState}. */
+  public void continueSubscriptions(SavedConnection saved) {
+    continuedPrefixes = saved.state().prefixes();
+    subscribedSequence = saved.position().sequence();
+  }
+
+  /** Takes over the subscriptions of {@code predecessor}, and its presence without a frame. */
+  public void inheritConnection(Session predecessor) {
+    continuedPrefixes = predecessor.state.prefixes();
+    subscribedSequence = predecessor.subscribedSequence;
     table.context.census().recordMove(table.objectId, relay.getProcessId());
     byte[] presence = predecessor.state.presence();
     if (presence != null) {

@@ -106,12 +106,14 @@ public final class Subscriptions {
 
   /**
    * Brings each of {@code added} to {@code snapshot}: by the changes since the client's mirror, or
-   * by the whole state if that is shorter.
+   * by the whole state if that is shorter. The connection has been subscribed to all of them since
+   * {@code subscribedSequence}.
    */
   void synchronizePrefixes(
       SessionWriter writer,
       List<String> added,
       List<ClientFrame.Mirror> mirrors,
+      long subscribedSequence,
       StateSnapshot snapshot,
       Consumer<HostError> onDropped) {
     Consumer<Transfer> start =
@@ -126,7 +128,9 @@ public final class Subscriptions {
     }
     if (afterSequence < snapshot.getPosition().sequence()) {
       List<String> resumed = added.stream().filter(prefix -> !missing.contains(prefix)).toList();
-      start.accept(new ChangeTransfer(context, getChangePages(), resumed, afterSequence, snapshot));
+      start.accept(
+          new ChangeTransfer(
+              context, getChangePages(), resumed, afterSequence, subscribedSequence, snapshot));
     }
     List<String> crowded =
         missing.stream()

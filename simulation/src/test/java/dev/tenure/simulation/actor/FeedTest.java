@@ -320,7 +320,7 @@ class FeedTest {
 
   private void writeMegabyte() {
     for (int count = 0; count < 50; count++) {
-      fleet.post(FIRST, "fill s/paste 20000;append s/log x");
+      fleet.post(FIRST, "fill s/paste%d 20000;append s/log x".formatted(count));
     }
   }
 

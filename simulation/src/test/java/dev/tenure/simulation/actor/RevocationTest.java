@@ -102,9 +102,8 @@ class RevocationTest {
     fleet.runFor(Duration.ofSeconds(4));
     owner.kill();
     moderator.startSend("get");
-    fleet.waitUntil(
-        "the moderator is resumed",
-        () -> moderator.getFrames(ServerFrame.Welcome.class).size() == 2);
+    // The moderator is a viewer too.
+    assertThat(moderator.waitFor(ServerFrame.Close.class).error().code()).isEqualTo("closed_4003");
     assertThat(viewer.getFrames(ServerFrame.Welcome.class)).hasSize(1);
 
     checkViewerIsExcluded();

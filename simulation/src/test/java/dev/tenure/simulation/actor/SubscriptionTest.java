@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Connection;
 import dev.tenure.api.Position;
+import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.wire.ChangeOperation;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ServerFrame;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How a subscription starts, resumes (R15) and treats a slow reader. */
 class SubscriptionTest {
@@ -66,6 +69,72 @@ class SubscriptionTest {
     assertThat(socket.getFrames(ServerFrame.State.class)).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "put s/a secret|remove s/a",
+        "put s/a secret;remove s/a",
+        "put s/a secret|put s/a public",
+        "append s/a secret|put s/a public",
+        "put s/a secret|fill other 2000000|put other 1|put s/a public",
+        "put s/a secret|clear;fill s/large 4000000",
+        "remove s/name"
+      })
+  void sendsANewSubscriberNothingThatWasRemovedBeforeItsAdmission(String commands) {
+    Position presented = fleet.post(FIRST, "fill s/large 4000000;put s/name 1").position();
+    List.of(commands.split("\\|")).forEach(command -> fleet.post(FIRST, command));
+
+    TestSocket socket = resume(presented);
+
+    assertThat(socket.getFrames(ServerFrame.Change.class)).isEmpty();
+    assertThat(socket.getFrames(ServerFrame.State.class)).isNotEmpty();
+  }
+
+  @Test
+  void resumesByChangesThatRemoveNoneOfTheirOwnValues() {
+    Position mirrored = fleet.post(FIRST, "fill s/large 4000000;put s/a 1").position();
+    fleet.post(FIRST, "put s/a 2;put other 1");
+    fleet.post(FIRST, "fill other 2000000");
+    fleet.post(FIRST, "append s/a 3;remove other");
+
+    TestSocket socket = resume(mirrored);
+
+    assertThat(socket.getFrames(ServerFrame.State.class)).isEmpty();
+    assertThat(socket.getFrames(ServerFrame.Change.class)).hasSize(2);
+  }
+
+  @Test
+  void sendsEveryMissedChangeToAConnectionThatResumes() {
+    fleet.post(FIRST, "fill s/large 10000");
+    SimulatedNode owner = fleet.findOwner(FIRST);
+    SimulatedNode gateway = fleet.fleet.getNodes().get((owner.getIndex() + 1) % 3);
+    var hello = new ClientFrame.Hello("client", "", Position.START, 0, 0, List.of());
+    var socket = new TestSocket(fleet, gateway, FIRST, hello);
+    socket.waitFor(ServerFrame.Synced.class);
+    fleet.runFor(Duration.ofSeconds(4));
+
+    owner.kill();
+    fleet.post(FIRST, "put s/a 1");
+    Position removal = fleet.post(FIRST, "remove s/a").position();
+    assertThat(socket.getFrames(ServerFrame.Welcome.class)).hasSize(1);
+
+    socket.waitFor(ServerFrame.Change.class, change -> change.position().equals(removal));
+    assertThat(socket.getFrames(ServerFrame.Change.class)).hasSize(2);
+    assertThat(socket.getFrames(ServerFrame.State.class)).hasSize(1);
+  }
+
+  @Test
+  void movesAConnectionWithOnlyTheChangesSinceItsAdmission() {
+    Position earlier = fleet.post(FIRST, "fill s/large 10000").position();
+    fleet.post(FIRST, "put s/a secret;remove s/a");
+    TestSocket first = fleet.connect(FIRST, "client");
+    Position admission = first.waitFor(ServerFrame.Synced.class).position();
+    fleet.post(FIRST, "put s/a 1;remove s/a");
+
+    assertThat(moveConnection(first, admission).getFrames(ServerFrame.Change.class)).hasSize(1);
+    assertThat(moveConnection(first, earlier).getFrames(ServerFrame.Change.class)).isEmpty();
+  }
+
   @Test
   void streamsALargeStateAtTheReadersPaceAndThenTheChangesSince() {
     for (int index = 0; index < 30; index++) {
@@ -102,6 +171,19 @@ class SubscriptionTest {
 
     assertThat(slow.waitFor(ServerFrame.Close.class).error().code()).isEqualTo("slow_reader");
     assertThat(writer.getFrames(ServerFrame.Change.class)).hasSize(24);
+  }
+
+  private TestSocket moveConnection(TestSocket first, Position position) {
+    var mirrors = List.of(new ClientFrame.Mirror("s/", position));
+    TestSocket standby =
+        fleet.connect(
+            FIRST,
+            new ClientFrame.Hello(
+                "client", "", position, 0, 0, mirrors, "", true, false, 0, false, 0, false));
+    standby.waitFor(ServerFrame.Ready.class);
+    standby.write(new ClientFrame.Activate(first.connectionId));
+    standby.waitFor(ServerFrame.Synced.class);
+    return standby;
   }
 
   private TestSocket resume(Position position) {

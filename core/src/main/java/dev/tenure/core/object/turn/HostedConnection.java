@@ -364,6 +364,11 @@ final class HostedConnection implements Connection {
       commitPending(admission);
       return;
     }
+    if (pendingClose != null) {
+      // A handler may subscribe before the check that makes it close the socket.
+      List<String> oldPrefixes = committedState.prefixes();
+      state = state.withPrefixes(state.prefixes().stream().filter(oldPrefixes::contains).toList());
+    }
     boolean hasNewPrefixes = needsSnapshot || !state.prefixes().equals(committedState.prefixes());
     needsSnapshot = false;
     StateSnapshot snapshot = hasNewPrefixes ? runtime.getState().snapshot() : StateSnapshot.EMPTY;

@@ -149,6 +149,7 @@ public record OpenWork(
       runDecision(runtime, transaction, connection, "onOpen", object -> object.onOpen(connection));
       return;
     }
+    runtime.emit(_ -> session.continueSubscriptions(saved));
     Refusal refusal =
         runtime.invoke(
             "onResume",
@@ -199,8 +200,10 @@ public record OpenWork(
       connection.awaitAdmission(admission);
       result.bindAdmission(admission);
     } else if (admission == null || !connection.isClosed()) {
-      Position position = runtime.getPosition();
-      runtime.emit(_ -> session.accept(position));
+      if (!connection.isClosed()) {
+        Position position = runtime.getPosition();
+        runtime.emit(_ -> session.accept(position));
+      }
       connection.completeAdmission(transaction);
       if (runtime.getDefinition().options().tracksConnections()
           && !connection.getMark().isStored(runtime.getState())) {
@@ -236,7 +239,7 @@ public record OpenWork(
     @Override
     public void release(ActorHandle actor) {
       retired.retire();
-      successor.inheritPresence(retired);
+      successor.inheritConnection(retired);
       successor.accept(position);
     }
   }
