@@ -46,9 +46,12 @@ describe.skipIf(findChromium() === undefined)('the admin page in Chromium', () =
 
     expect((await send('GET', '/metrics')).status).toBe(200);
     expect((await send('GET', '/api/fleet')).status).toBe(403);
+    expect((await send('GET', '/api/zones')).status).toBe(403);
     expect((await send('POST', '/api/drain')).status).toBe(403);
     expect(await (await send('GET', '/api/node', TOKEN)).text()).toContain('busiestObjects');
-    expect(await (await send('GET', '/api/node')).text()).not.toContain('busiestObjects');
+    expect(await (await send('GET', '/api/node')).text()).not.toMatch(
+      /busiestObjects|schemaRefusals/,
+    );
   });
 
   test('asks for the token, then shows a healthy fleet', async () => {

@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -104,7 +103,7 @@ public final class AdminServer implements AutoCloseable {
         createJsonRoute(
             "GET",
             ZoneSpread.PATH,
-            Level.MONITORING,
+            Level.OPERATOR,
             () -> ZoneSpread.create(waitForAnswer(backend.fetchFleetStatus()))),
         createJsonRoute("GET", "/api/latency", Level.MONITORING, metrics::getRecentLatencies),
         Map.entry(
@@ -144,7 +143,7 @@ public final class AdminServer implements AutoCloseable {
   private Response describeNode(NodeStatus status, HttpExchange exchange) {
     JsonNode json = JsonMapper.shared().valueToTree(status);
     if (!access.isOperator(exchange.getRequestHeaders())) {
-      for (String field : List.of("busiestObjects", "slowestObjects")) {
+      for (String field : NodeStatus.OBJECT_NAME_FIELDS) {
         json.findParents(field).forEach(parent -> ((ObjectNode) parent).remove(field));
       }
     }

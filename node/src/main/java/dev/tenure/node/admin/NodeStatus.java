@@ -10,6 +10,7 @@ import dev.tenure.node.gateway.Gateway;
 import dev.tenure.node.loop.CoreLoop;
 import dev.tenure.node.transport.LoopTransport;
 import dev.tenure.wire.SupportedVersions;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,10 @@ public record NodeStatus(
     Gateway.Status gateway,
     MemoryBudget.Status memory,
     @Nullable Core core) {
+
+  /** The JSON fields, at any depth, that name objects. */
+  static final List<String> OBJECT_NAME_FIELDS =
+      List.of("busiestObjects", "slowestObjects", "schemaRefusals");
 
   /** The status of each layer of the core. */
   public record Core(
