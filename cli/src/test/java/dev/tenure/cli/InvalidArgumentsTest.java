@@ -30,7 +30,12 @@ class InvalidArgumentsTest {
         "--secrett KEY=hunter2",
         "--secrett=KEY=hunter2",
         "--zone --secret=KEY=hunter2",
-        "--secret-file hunter2"
+        "--secret-file hunter2",
+        "--trace-endpoint https://user:hunter2^@collector/v1/traces",
+        "--trace-endpoint grpc://user:hunter2@collector",
+        "--trace-endpoint collector/v1/traces?key=hunter2",
+        "--public-url user:hunter2@example.com",
+        "--endpoint user:hunter2@example.com"
       })
   void hidesASecretInMalformedArguments(String arguments) {
     assertThat(runNode(Map.of(), arguments)).doesNotContain("hunter2");

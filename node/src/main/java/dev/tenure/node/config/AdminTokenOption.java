@@ -33,8 +33,9 @@ public final class AdminTokenOption {
     }
     String value = file == null ? token : SecretFiles.read(name + "-file", file);
     if (value != null && !value.matches(TOKEN_PATTERN)) {
+      String subject = file == null ? name : "the content of %s-file %s".formatted(name, file);
       throw new OperatorException(
-          name + " must be 16 to 512 printable ASCII characters without spaces");
+          subject + " must be 16 to 512 printable ASCII characters without spaces");
     }
     return Optional.ofNullable(value);
   }

@@ -26,7 +26,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -104,7 +103,7 @@ public final class NodeConfig {
           options.traceEndpoint.toString().matches("https?://.+")
               && options.traceEndpoint.getHost() != null,
           "--trace-endpoint",
-          options.traceEndpoint,
+          Urls.hideCredentials(options.traceEndpoint.toString()),
           "an http or https URL");
     }
     require(
@@ -116,7 +115,7 @@ public final class NodeConfig {
       require(
           options.publicUrl.toString().matches("https?://[^/?#*]+([/?#].*)?"),
           "--public-url",
-          options.publicUrl,
+          Urls.hideCredentials(options.publicUrl.toString()),
           "an http or https URL");
     }
     for (String origin : Objects.requireNonNullElse(options.allowedOrigins, List.<String>of())) {
@@ -200,15 +199,13 @@ public final class NodeConfig {
   }
 
   private static HostEnvironment createApplicationEnvironment(NodeOptions options) {
-    Map<String, String> settings =
-        new HashMap<>(Objects.requireNonNullElse(options.settings, Map.of()));
+    Map<String, String> settings = KeyValue.toMap(options.settings);
     settings.put("tenure.allow-anonymous", String.valueOf(options.allowsAnonymous));
-    Map<String, String> secrets =
-        new HashMap<>(Objects.requireNonNullElse(options.secrets, Map.of()));
-    if (options.secretFiles != null) {
-      options.secretFiles.forEach(
-          (key, file) -> secrets.put(key, SecretFiles.read("--secret-file " + key, file)));
-    }
+    Map<String, String> secrets = KeyValue.toMap(options.secrets);
+    KeyValue.toMap(options.secretFiles)
+        .forEach(
+            (key, file) ->
+                secrets.put(key, SecretFiles.read("--secret-file " + key, Path.of(file))));
     return new HostEnvironment(settings, secrets);
   }
 

@@ -11,7 +11,6 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.event.Level;
 import picocli.CommandLine.Mixin;
@@ -156,7 +155,7 @@ public final class NodeOptions {
       hideParamSyntax = true,
       paramLabel = "KEY=VALUE",
       description = "A setting for the application. Repeatable.")
-  @Nullable Map<String, String> settings;
+  @Nullable List<KeyValue> settings;
 
   @Option(
       names = "--secret",
@@ -164,7 +163,7 @@ public final class NodeOptions {
       hideParamSyntax = true,
       paramLabel = "KEY=VALUE",
       description = "A secret for the application. Prefer the variable or the file. Repeatable.")
-  @Nullable Map<String, String> secrets;
+  @Nullable List<KeyValue> secrets;
 
   @Option(
       names = "--secret-file",
@@ -172,7 +171,7 @@ public final class NodeOptions {
       hideParamSyntax = true,
       paramLabel = "KEY=FILE",
       description = "A secret for the application, read from a file. Repeatable.")
-  @Nullable Map<String, Path> secretFiles;
+  @Nullable List<KeyValue> secretFiles;
 
   @Option(
       names = "--lease-duration",

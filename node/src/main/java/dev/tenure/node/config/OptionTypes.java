@@ -2,6 +2,7 @@ package dev.tenure.node.config;
 
 import dev.tenure.node.common.HostPort;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Function;
@@ -11,7 +12,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
-/** The value syntax that all commands share: durations, sizes and addresses. */
+/** The value syntax that all commands share: durations, sizes, entries and addresses. */
 public final class OptionTypes {
   private static final Pattern QUANTITY = Pattern.compile("([0-9]{1,18}) ?([A-Za-z]*)");
   private static final Map<String, Long> MILLIS_BY_UNIT =
@@ -32,6 +33,8 @@ public final class OptionTypes {
     return commandLine
         .registerConverter(Duration.class, createConverter(OptionTypes::parseDuration))
         .registerConverter(ByteSize.class, createConverter(OptionTypes::parseByteSize))
+        .registerConverter(KeyValue.class, createConverter(KeyValue::parse))
+        .registerConverter(URI.class, createConverter(Urls::parse))
         .registerConverter(HostPort.class, createConverter(HostPort::parse))
         .registerConverter(
             InetSocketAddress.class, createConverter(text -> HostPort.parse(text).resolve()));

@@ -1,5 +1,6 @@
 package dev.tenure.node.s3;
 
+import dev.tenure.node.config.Urls;
 import java.net.URI;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,8 @@ public record S3Config(
         && (endpoint.getHost() == null
             || !("http".equals(endpoint.getScheme()) || "https".equals(endpoint.getScheme())))) {
       throw new IllegalArgumentException(
-          "--endpoint must be an http:// or https:// URL, got '" + endpoint + "'");
+          "--endpoint must be an http:// or https:// URL, got '%s'"
+              .formatted(Urls.hideCredentials(endpoint.toString())));
     }
     if ((accessKeyId == null) != (secretAccessKey == null)) {
       throw new IllegalArgumentException(

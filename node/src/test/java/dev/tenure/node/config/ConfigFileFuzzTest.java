@@ -55,7 +55,7 @@ public final class ConfigFileFuzzTest {
     String escaped = text.chars().mapToObj("\\u%04x"::formatted).collect(Collectors.joining());
     String file = "[setting]\na = \"%s\"\nb = \"%s\"".formatted(escaped, escaped);
 
-    assertThat(parseFile(file.getBytes(StandardCharsets.UTF_8)).settings)
+    assertThat(KeyValue.toMap(parseFile(file.getBytes(StandardCharsets.UTF_8)).settings))
         .isEqualTo(Map.of("a", text, "b", text));
   }
 

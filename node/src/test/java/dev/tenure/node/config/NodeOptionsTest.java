@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.node.common.HostPort;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.OptionSpec;
 
@@ -71,7 +76,7 @@ class NodeOptionsTest {
     parseOptions("--config", file.toString());
 
     assertThat(options.allowedOrigins).containsExactly("https://a.example", "https://b.example");
-    assertThat(options.settings)
+    assertThat(KeyValue.toMap(options.settings))
         .isEqualTo(
             Map.of("board.title", "a, b = \"c\" ${env:HOME} $$", "quote", "\"", "lines", "1\n2"));
   }
@@ -114,6 +119,42 @@ class NodeOptionsTest {
     writeConfigFile(content);
 
     assertThatThrownBy(this::parseOptions).hasMessageContainingAll("tenure.toml", expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a\"b", "\"a=b\"", "\\\"", ""})
+  void readsASecretWithQuotesUnchangedAndPrintsNothing(String secret) throws IOException {
+    variables.put("TENURE_SECRET", "KEY=" + secret);
+    PrintStream originalErrors = System.err;
+    var errors = new ByteArrayOutputStream();
+    System.setErr(new PrintStream(errors, true, StandardCharsets.UTF_8));
+    try {
+      parseOptions("--setting", "KEY=" + secret);
+    } finally {
+      System.setErr(originalErrors);
+    }
+
+    assertThat(errors.toString(StandardCharsets.UTF_8)).isEmpty();
+    assertThat(KeyValue.toMap(options.secrets)).isEqualTo(Map.of("KEY", secret));
+    assertThat(KeyValue.toMap(options.settings)).isEqualTo(Map.of("KEY", secret));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "%s\n", "\uFEFF%s\r\n", "%s\n\n", "\r\n%s\r\n\r\n"})
+  void readsASecretFileWithoutItsByteOrderMarkAndBlankLines(String format) throws IOException {
+    String secret = " first\n\nlast ";
+    Path file = Files.writeString(directory.resolve("secret"), format.formatted(secret));
+
+    assertThat(SecretFiles.read("--secret-file", file)).isEqualTo(secret);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UTF-16, is not UTF-8", "UTF-8, 16 to 512"})
+  void namesAnInvalidTokenFile(Charset charset, String expected) throws IOException {
+    Path file = Files.writeString(directory.resolve("admin.token"), "short", charset);
+
+    assertThatThrownBy(() -> parseOptions("--admin-token-file", file.toString()))
+        .hasMessageContainingAll("--admin-token-file", file.toString(), expected);
   }
 
   @Test
