@@ -135,6 +135,7 @@ public final class Session implements SessionInput {
   @Override
   public void handlePrincipalRefreshed(Principal refreshed) {
     principal = refreshed;
+    handler.handlePrincipalRefreshed(this);
   }
 
   @Override
