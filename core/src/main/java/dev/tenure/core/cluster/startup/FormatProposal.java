@@ -4,11 +4,16 @@ import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterIdentity;
+import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.membership.MemberVersions;
+import dev.tenure.core.model.Countdown;
+import dev.tenure.core.model.Member;
 import dev.tenure.core.model.RandomIds;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.wire.MalformedDataException;
 import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -75,22 +80,42 @@ public final class FormatProposal {
         });
   }
 
-  /** Reports a sentence for each member that does not support {@code formatVersion}. */
+  /**
+   * Reports a sentence for each member that does not support {@code formatVersion}, unless its
+   * lease is revoked. Such an incarnation never serves again, and the drain of its log may need the
+   * format.
+   */
   public static void findObstacles(
       BucketClient bucket, int formatVersion, Consumer<List<String>> callback) {
+    var obstacles = new TreeSet<String>();
     MemberVersions.readAll(
         bucket,
         members ->
-            callback.accept(
+            Countdown.runAll(
                 members.stream()
                     .filter(entry -> !entry.supportsFormat(formatVersion))
-                    .map(
-                        entry ->
-                            entry.member().peer().name()
-                                + " does not support it, so upgrade that node and remove its --max-format, or if that is done, wait until its earlier log is drained")
-                    .distinct()
-                    .sorted()
-                    .toList()));
+                    .map(MemberVersions::member)
+                    .toList(),
+                (member, onRead) ->
+                    bucket.get(
+                        Lease.getKey(member.incarnation()),
+                        found -> {
+                          if (!isRevoked(member, found)) {
+                            obstacles.add(
+                                member.peer().name()
+                                    + " does not support it, so upgrade that node and remove its --max-format, or if it has stopped, wait until another node has revoked its lease");
+                          }
+                          onRead.run();
+                        }),
+                () -> callback.accept(List.copyOf(obstacles))));
+  }
+
+  private static boolean isRevoked(Member member, Optional<Bucket.Found> lease) {
+    try {
+      return Lease.decode(member.incarnation(), lease).state() != Lease.State.ACTIVE;
+    } catch (MalformedDataException _) {
+      return false;
+    }
   }
 
   /** Returns the document with another proposal. {@code writeId} makes its ETag unique (R4). */
