@@ -6,10 +6,13 @@ import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.cli.common.Output;
 import dev.tenure.cli.scan.MemoryBudget;
 import dev.tenure.cli.scan.ObjectScan;
+import dev.tenure.cli.scan.Workers;
 import dev.tenure.core.cluster.lease.Lease;
+import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Succession;
+import dev.tenure.core.port.Bucket;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeldHeads;
 import dev.tenure.core.storage.history.History;
@@ -74,6 +77,9 @@ public final class CollectCommand implements Callable<Integer> {
       var scan = new ObjectScan(session, output.getErr());
       scan.visit(objects.getIds(), "collect", key -> collect(session, key));
       eraseLateSalvage(session, scan);
+      if (objects.getIds().isEmpty()) {
+        deleteFenceVersions(session);
+      }
       output.print(
           new Report(cutCount.get(), blobCount.get(), byteCount.get(), scan.getErrors()),
           "cut the history of %s objects; deleted %s blobs with %s bytes"
@@ -108,6 +114,20 @@ public final class CollectCommand implements Callable<Integer> {
             .collect(Collectors.toSet()),
         "collect salvage",
         key -> session.<List<Boolean>>read(callback -> salvage.eraseWrites(key, callback)));
+  }
+
+  /** Release 0.3.0 has emptied the fences of drained logs, and kept their earlier versions (R9). */
+  private void deleteFenceVersions(BucketSession session) {
+    Workers.runAll(
+        session.listKeys(Segment.PREFIX),
+        key -> {
+          if (Segment.parseIncarnation(key)
+              .flatMap(log -> findDrainedLease(session, log))
+              .isPresent()) {
+            session.<Bucket.Deleted>await(
+                callback -> session.getBucketClient().deleteEarlierVersions(key, callback));
+          }
+        });
   }
 
   private Head updateHead(BucketSession session, ObjectKey key, StoredHead stored) {

@@ -133,8 +133,18 @@ final class LogDrain {
                 .cleanupBucket()
                 .get(
                     Segment.getKey(lease.incarnation(), slot),
-                    found -> found.ifPresentOrElse(f -> emptyFence(slot, f, onEmptied), onEmptied)),
+                    found ->
+                        found.ifPresentOrElse(
+                            f -> emptyFence(slot, f, () -> deleteEarlierVersions(slot, onEmptied)),
+                            onEmptied)),
         () -> cluster.cleanupBucket().delete(MemberKeys.getKey(lease.getMember()), onDone));
+  }
+
+  /** In a versioned bucket, they still hold the entries of the emptied fence. */
+  private void deleteEarlierVersions(long slot, Runnable onDone) {
+    cluster
+        .cleanupBucket()
+        .deleteEarlierVersions(Segment.getKey(lease.incarnation(), slot), _ -> onDone.run());
   }
 
   private void emptyFence(long slot, Bucket.Found found, Runnable onEmptied) {

@@ -3,6 +3,7 @@ package dev.tenure.core.object.ownership;
 import static dev.tenure.core.storage.history.HistoryResult.chain;
 
 import dev.tenure.core.model.Address;
+import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.peer.Service;
@@ -135,22 +136,26 @@ public final class ObjectEraser {
             eraseEarlierHeads(host, objectKey, head, () -> onResult.accept(new Success<>(head))));
   }
 
-  /** In a versioned bucket, they hold inline records. A lost head may be put back from them. */
+  /** In a versioned bucket, earlier heads hold inline records, and earlier witnesses the name. */
   private static void eraseEarlierHeads(
       HostContext<?> host, ObjectKey objectKey, Head head, Runnable onDone) {
     if (head.getState() instanceof HeadState.Absent) {
       onDone.run();
       return;
     }
-    host.node()
-        .objectBucket()
-        .deleteEarlierVersions(
-            HistoryKeys.getHeadKey(objectKey),
-            deleted -> {
-              if (deleted.keepsVersions()) {
-                host.recordEvent("versions_kept");
-              }
-              onDone.run();
-            });
+    Countdown.runAll(
+        List.of(HistoryKeys.getHeadKey(objectKey), HeadWitness.PREFIX + objectKey),
+        (key, onDeleted) ->
+            host.node()
+                .objectBucket()
+                .deleteEarlierVersions(
+                    key,
+                    deleted -> {
+                      if (deleted.keepsVersions()) {
+                        host.recordEvent("versions_kept");
+                      }
+                      onDeleted.run();
+                    }),
+        onDone);
   }
 }

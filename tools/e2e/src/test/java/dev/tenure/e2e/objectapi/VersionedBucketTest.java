@@ -34,6 +34,9 @@ class VersionedBucketTest {
   private static final String BUCKET_NAME = "tenure";
   private static final String SECRET = "a-deleted-comment";
 
+  /** A name that is erased like the data. */
+  private static final String NAME = SECRET;
+
   private static final String KEPT_METRIC = "tenure_events_total{event=\"versions_kept";
 
   @TempDir private Path directory;
@@ -50,11 +53,7 @@ class VersionedBucketTest {
               ProbeVersion1.class,
               new ClusterOptions(directory).setNodeCount(1).setUpstream(minio.getEndpoint()))) {
         storeValue(client, cluster, "unversioned", SECRET, HistoryKeys.HEAD_PREFIX);
-        client.putBucketVersioning(
-            request ->
-                request
-                    .bucket(BUCKET_NAME)
-                    .versioningConfiguration(config -> config.status("Enabled")));
+        enableVersioning(client);
         for (String name : List.of("purged", "deleted")) {
           storeValue(client, cluster, name, SECRET, HistoryKeys.HEAD_PREFIX);
           storeValue(client, cluster, name, SECRET.repeat(3000), HistoryKeys.BLOB_PREFIX);
@@ -90,6 +89,50 @@ class VersionedBucketTest {
         cluster.nodes.runBucketCommand("verify").requireSuccess();
       }
     }
+  }
+
+  @Test
+  void deletionAfterACrashLeavesNoVersionOfTheDataOrTheName() throws IOException {
+    try (ExternalStore minio =
+            ExternalStores.startOrSkip(ExternalStore.Kind.MINIO, directory.resolve("minio"));
+        S3Client client = createClient(minio);
+        var cluster =
+            new ProbeCluster(
+                directory,
+                ProbeVersion1.class,
+                new ClusterOptions(directory).setNodeCount(3).setUpstream(minio.getEndpoint()))) {
+      enableVersioning(client);
+      cluster.nodes.waitUntilHealthy();
+      cluster.runCommand(NAME, "put title first");
+      LocalNode owner = cluster.nodes.findOwner(ProbeCluster.toProbeId(NAME));
+      cluster
+          .nodes
+          .getEmulator()
+          .setFaults(
+"""
+{"rules": [{"keyPrefix": "test/logs/", "operations": ["PUT"], "accessDenied": true}]}""");
+      cluster.runCommand(NAME, "put comment " + SECRET);
+      owner.kill();
+      cluster.nodes.getEmulator().setFaults("{}");
+      cluster.nodes.startStoppedNodes();
+      cluster.waitUntilKeyEquals(NAME, "comment", SECRET);
+
+      cluster
+          .nodes
+          .runCommand("delete", "probe/" + NAME, "--admin-url=" + owner.getAdminUrl())
+          .requireSuccess();
+      cluster.nodes.getNodes().forEach(LocalNode::terminate);
+
+      assertThat(findCopies(client, "")).isEmpty();
+    }
+  }
+
+  private static void enableVersioning(S3Client client) {
+    client.putBucketVersioning(
+        request ->
+            request
+                .bucket(BUCKET_NAME)
+                .versioningConfiguration(config -> config.status("Enabled")));
   }
 
   private static void storeValue(
