@@ -101,6 +101,23 @@ class RepairTest extends DamageFixture {
   }
 
   @Test
+  void deletesTheChunksBeforeAGapOnlyWithAnAcceptedLoss() {
+    writeChunk("put a 1");
+    writeChunk("put b 2");
+    String secondChunk = listBlobKeys().getLast();
+    writeChunk("fill c 2000000;put c 3");
+    loseReleasedKeys(HEAD_KEY, secondChunk);
+    List<String> blobKeys = listBlobKeys();
+    checkRefusal();
+
+    assertThatThrownBy(() -> repairObject(false)).hasMessageContaining("gap in its history");
+    assertThat(listBlobKeys()).isEqualTo(blobKeys);
+
+    assertThat(repairObject(true).outcome()).isEqualTo(Outcome.REPAIRED);
+    checkRepairedState("a=1 b=2 c=3 p=0");
+  }
+
+  @Test
   void replacesADamagedSnapshotOfAnIntactHead() {
     writeChunk("fill a 2000000;put a 1");
     writeInNewEpoch("put b 2");

@@ -43,6 +43,14 @@ public record ErasureLimit(long deletedEpoch, Position purgedPosition, List<Purg
     return merged.equals(this) ? this : merged;
   }
 
+  /** Returns this limit without the purges that its deleted epoch includes. */
+  ErasureLimit withoutDeletedPurges() {
+    return new ErasureLimit(
+        deletedEpoch,
+        purgedPosition.epoch() > deletedEpoch ? purgedPosition : Position.START,
+        purgeTimes.stream().filter(time -> time.epoch() > deletedEpoch).toList());
+  }
+
   /** Whether no component of {@code other} is above this limit. */
   public boolean includes(ErasureLimit other) {
     return mergeWith(other).equals(this);

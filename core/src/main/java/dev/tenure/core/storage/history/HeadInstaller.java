@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Gives a name a history that no owner has written: that of an import, a recovery or a repair. It
- * needs no node, and may run beside a cluster.
+ * Gives a name a history that no owner has written: that of an import, a full restore, a recovery
+ * or a repair. It needs no node, and may run beside a cluster.
  *
  * <p>Invariants: one CAS replaces the head for which {@link OwnerResolver} found no owner. The new
  * head is above the old one, its witness and its blobs, and keeps their erasure limit (R18).
@@ -34,6 +34,26 @@ public record HeadInstaller(HistoryStore store, ClusterIdentity cluster, OwnerRe
 
     public Target raiseFirstEpoch(long minEpoch) {
       return new Target(key, status, baseRevision, Math.max(firstEpoch, minEpoch));
+    }
+  }
+
+  /** Returns the target of a name in a prefix on which no node has run. */
+  public Target createUnusedTarget(ObjectKey key) {
+    var status = new HeadStatus.Intact(StoredHead.ABSENT, HeadWitness.ABSENT);
+    return createTarget(key, status, Head.ABSENT.revision());
+  }
+
+  /**
+   * Stores the witness of an intact head without an owner, and reports whether it was missing. An
+   * interrupted command leaves such a head, and so did each restore of earlier releases.
+   */
+  public void storeMissingWitness(ObjectKey key, HeadStatus status, Consumer<Boolean> callback) {
+    Head head = status.stored().head();
+
+    if (status instanceof HeadStatus.Intact intact && intact.lacksWitness()) {
+      HeadWitness.of(head).create(store.getBucket(), key, () -> callback.accept(true));
+    } else {
+      callback.accept(false);
     }
   }
 
@@ -97,7 +117,8 @@ public record HeadInstaller(HistoryStore store, ClusterIdentity cluster, OwnerRe
    * Writes {@code content}, whose epoch is at least that of {@code target}, and then its witness.
    * Fails with {@link Cause#CONFLICT} if the head has changed, possibly after this write (R4).
    */
-  void installHead(Target target, Head content, Consumer<HistoryResult<StoredHead>> callback) {
+  public void installHead(
+      Target target, Head content, Consumer<HistoryResult<StoredHead>> callback) {
     Head previous = target.getHead();
     Head next =
         content

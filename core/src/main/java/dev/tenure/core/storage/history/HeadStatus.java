@@ -12,7 +12,17 @@ public sealed interface HeadStatus {
   HeadWitness witness();
 
   /** Nothing shows a later head. A name that was never used has {@link StoredHead#ABSENT}. */
-  record Intact(StoredHead stored, HeadWitness witness) implements HeadStatus {}
+  record Intact(StoredHead stored, HeadWitness witness) implements HeadStatus {
+    /**
+     * Whether the head has no owner that would store its witness, and the witness does not show it.
+     */
+    public boolean lacksWitness() {
+      Head head = stored.head();
+      return stored.etag() != null
+          && head.owner() == null
+          && (witness.isUnknown() || witness.epoch() < head.epoch());
+    }
+  }
 
   /**
    * The head is unreadable, or behind its witness or its blobs. A node may still run the object,

@@ -7,15 +7,19 @@ import dev.tenure.core.bucket.Envelope;
 import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.WriteRecord;
+import dev.tenure.wire.ByteReader;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * An index of what the bucket has of a damaged object: the remaining head, the witness, every
@@ -44,6 +48,18 @@ final class HistoryRemains {
               all -> callback.accept(new Success<>(all.stream().filter(this::contains).toList()))));
     }
 
+    /** Returns the records after {@code sequence}, which is below the last one. */
+    Range selectAfter(long sequence) {
+      return first.sequence() > sequence
+          ? this
+          : new Range(
+              new Position(first.epoch(), sequence + 1),
+              last,
+              wholeSequence > sequence ? wholeSequence : 0,
+              isSalvaged,
+              source);
+    }
+
     private boolean contains(WriteRecord record) {
       return Positions.WRITE_ORDER.compare(first, record.position()) <= 0
           && Positions.WRITE_ORDER.compare(record.position(), last) <= 0;
@@ -60,22 +76,30 @@ final class HistoryRemains {
   private final ObjectKey objectKey;
   private final Head head;
   private final HeadWitness witness;
+
+  /** A recovered history has writes that the purges of its deleted predecessor cover. */
   private final ErasureLimit erasureLimit;
+
   private final List<Range> ranges = new ArrayList<>();
   private final List<SnapshotRef> snapshots = new ArrayList<>();
   private final NavigableMap<Long, Position> predecessors = new TreeMap<>();
+
+  /** The sequence that each record requests a purge through, or 0 if it completes that purge. */
+  private final NavigableMap<Position, Long> purgeMarks = new TreeMap<>(Positions.WRITE_ORDER);
 
   /**
    * Each has only the records of an import, some of them under the principals of stored answers.
    */
   private final Set<Long> importEpochs = new HashSet<>();
 
+  private boolean hasChunks;
+
   HistoryRemains(HistoryStore store, ObjectKey objectKey, HeadStatus status) {
     this.store = store;
     this.objectKey = objectKey;
     head = status.stored().head();
     witness = status instanceof HeadStatus.Intact ? HeadWitness.of(head) : status.witness();
-    erasureLimit = head.erasureLimit().mergeWith(witness.erasureLimit());
+    erasureLimit = head.erasureLimit().mergeWith(witness.erasureLimit()).withoutDeletedPurges();
   }
 
   /** {@code salvagedWrites} are in the order of their positions. */
@@ -128,6 +152,26 @@ final class HistoryRemains {
         onDone);
   }
 
+  /**
+   * Returns the last sequence that the purges have erased whose records match {@code isInHistory}.
+   */
+  long findPurgedSequence(Predicate<Position> isInHistory) {
+    long requested = 0;
+    long purged = 0;
+    for (Map.Entry<Position, Long> mark : purgeMarks.entrySet()) {
+      if (isInHistory.test(mark.getKey())) {
+        requested = Math.max(requested, mark.getValue());
+        purged = mark.getValue() == 0 ? requested : purged;
+      }
+    }
+    return purged;
+  }
+
+  /** Whether a chunk or a snapshot is readable. */
+  boolean hasBlobs() {
+    return hasChunks || !snapshots.isEmpty();
+  }
+
   Head getHead() {
     return head;
   }
@@ -163,7 +207,12 @@ final class HistoryRemains {
       store.readBlob(
           key,
           stored -> decodeChunk(id, stored),
-          skipIfDamaged(run -> addRun(run, source), onDone));
+          skipIfDamaged(
+              run -> {
+                addRun(run, source);
+                hasChunks = true;
+              },
+              onDone));
     } else if (id != null && key.equals(HistoryKeys.getPartKey(objectKey, id, 0))) {
       store.readBlob(
           key,
@@ -227,6 +276,7 @@ final class HistoryRemains {
         predecessors.put(record.position().epoch(), previous);
       }
       previous = record.position();
+      addPurgeMark(record);
     }
     addRanges(
         run.records().stream()
@@ -234,6 +284,17 @@ final class HistoryRemains {
             .toList(),
         false,
         source);
+  }
+
+  private void addPurgeMark(WriteRecord record) {
+    for (Operation operation : record.operations()) {
+      if (operation instanceof Operation.SystemPut(String key, byte[] value)
+          && key.equals(LifecycleMarks.PURGE)) {
+        purgeMarks.put(record.position(), new ByteReader(value).readVarint());
+      } else if (operation.equals(new Operation.SystemDelete(LifecycleMarks.PURGE))) {
+        purgeMarks.put(record.position(), 0L);
+      }
+    }
   }
 
   private void addRanges(List<WriteRecord> records, boolean isSalvaged, RecordSource source) {

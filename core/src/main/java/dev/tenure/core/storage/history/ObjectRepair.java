@@ -100,29 +100,59 @@ public final class ObjectRepair {
                 case Success<ObjectState> _ when status.stored().etag() == null ->
                     callback.accept(
                         new Failure<>(HistoryResult.Cause.NOT_IN_HISTORY, "does not exist"));
-                case Success<ObjectState> _ -> callback.accept(new Success<>(intact));
+                case Success<ObjectState> _ ->
+                    installer.storeMissingWitness(
+                        objectKey, status, _ -> callback.accept(new Success<>(intact)));
               }
             });
   }
 
   private void planRepair(
       Target target, boolean acceptsLoss, Consumer<HistoryResult<Result>> callback) {
-    var remains = new HistoryRemains(store, objectKey, target.status());
-    Runnable runPlan = () -> runPlan(target, remains, acceptsLoss, callback);
-    Runnable readRemains =
-        () ->
-            new SalvageStore(store)
-                .readObjectWrites(
-                    objectKey, chain(callback, salvaged -> remains.readRemains(salvaged, runPlan)));
-    installer.owners().salvageLoggedRecords(objectKey, target.getHead(), readRemains);
+    Consumer<HistoryRemains> onRemains =
+        remains -> {
+          var plan = new RepairPlan(remains);
+          if (!plan.mayBeRecreated()) {
+            runPlan(target, remains, plan, acceptsLoss, callback);
+          } else if (acceptsLoss) {
+            var withoutWitness =
+                new HeadStatus.Damaged(target.status().stored(), HeadWitness.ABSENT, "");
+            readRemains(
+                withoutWitness,
+                chain(callback, all -> runPlan(target, all, new RepairPlan(all), true, callback)));
+          } else {
+            callback.accept(
+                new Failure<>(
+                    HistoryResult.Cause.DAMAGED,
+                    "was deleted by an earlier release, but the bucket has writes that an import or a recovery may have stored since; put the lost head back, import or recover it again, give --accept-loss to continue from those writes, or erase them with 'tenure delete --force'"));
+          }
+        };
+    installer
+        .owners()
+        .salvageLoggedRecords(
+            objectKey,
+            target.getHead(),
+            () -> readRemains(target.status(), chain(callback, onRemains)));
+  }
+
+  private void readRemains(HeadStatus status, Consumer<HistoryResult<HistoryRemains>> callback) {
+    var remains = new HistoryRemains(store, objectKey, status);
+    new SalvageStore(store)
+        .readObjectWrites(
+            objectKey,
+            chain(
+                callback,
+                salvaged ->
+                    remains.readRemains(salvaged, () -> callback.accept(new Success<>(remains)))));
   }
 
   private void runPlan(
       Target target,
       HistoryRemains remains,
+      RepairPlan plan,
       boolean acceptsLoss,
       Consumer<HistoryResult<Result>> callback) {
-    var plan = new RepairPlan(remains);
+
     Position end = plan.getChain().end();
     Consumer<Outcome> report =
         outcome ->
@@ -141,6 +171,12 @@ public final class ObjectRepair {
           new Failure<>(
               HistoryResult.Cause.DAMAGED,
               "is damaged, and the bucket no longer has its name; run 'tenure repair TYPE/NAME'"));
+    } else if (plan.isComplete() && plan.dropsEarlierWrites() && !acceptsLoss) {
+      callback.accept(
+          new Failure<>(
+              HistoryResult.Cause.DAMAGED,
+              "has its latest state, but a gap in its history before %s; put the lost keys back, or give --accept-loss to delete the writes before the gap"
+                  .formatted(SnapshotRef.getMark(plan.getChain().start()).position())));
     } else if (plan.isComplete()) {
       install.accept(plan.isDeleted() ? Outcome.DELETED : Outcome.REPAIRED);
     } else if (acceptsLoss) {

@@ -52,12 +52,17 @@ final class RepairPlan {
   RepairPlan(HistoryRemains remains) {
     this.remains = remains;
     witness = remains.getWitness();
-    sortedRanges =
-        remains.getRanges().stream()
-            .sorted(Comparator.comparing(Range::first, WRITE_ORDER))
-            .toList();
     baseEpoch = remains.getBaseEpoch();
     latestWrite = findLatestWrite();
+    NavigableMap<Long, Long> lineage = traceLineage(getLastKnownPosition());
+    // The erasure limit hides a purge of a recovered history behind those of its predecessor.
+    long purgedSequence = remains.findPurgedSequence(position -> isInLineage(lineage, position));
+    sortedRanges =
+        remains.getRanges().stream()
+            .filter(range -> range.last().sequence() > purgedSequence)
+            .map(range -> range.selectAfter(purgedSequence))
+            .sorted(Comparator.comparing(Range::first, WRITE_ORDER))
+            .toList();
     chain = selectChain(getLastKnownPosition());
   }
 
@@ -73,6 +78,26 @@ final class RepairPlan {
   /** Whether the lost head was a tombstone. */
   boolean isDeleted() {
     return latestWrite == null && baseEpoch > 0;
+  }
+
+  /**
+   * Whether the readable blobs may be those of an import or a recovery that followed the deletion.
+   * Before format 5, neither replaced the witness of the tombstone.
+   */
+  boolean mayBeRecreated() {
+    return isDeleted() && witness.erasureLimit().deletedEpoch() < baseEpoch && remains.hasBlobs();
+  }
+
+  /** Whether readable writes of the history precede a gap before the start of the chain. */
+  boolean dropsEarlierWrites() {
+    long startSequence = SnapshotRef.getMark(chain.start()).sequence();
+    Head head = remains.getHead();
+    return sortedRanges.stream()
+        .filter(range -> !range.isSalvaged() && range.first().sequence() <= startSequence)
+        .filter(range -> range.last().sequence() > head.manifest().getStart().sequence())
+        .anyMatch(
+            range ->
+                range.first().epoch() > baseEpoch || isInLineage(chain.lineage(), range.first()));
   }
 
   boolean isComplete() {
@@ -164,7 +189,7 @@ final class RepairPlan {
 
   private Stream<Position> streamWholeEnds(boolean includesSalvage) {
     return Stream.concat(
-        sortedRanges.stream()
+        remains.getRanges().stream()
             .filter(range -> range.wholeSequence() > 0 && (includesSalvage || !range.isSalvaged()))
             .map(range -> new Position(range.first().epoch(), range.wholeSequence())),
         remains.getSnapshots().stream()
@@ -177,10 +202,7 @@ final class RepairPlan {
    * that lineage. A salvaged one may be of a branch that the object has never continued.
    */
   private Chain selectChain(Position target) {
-    var lineage = new TreeMap<Long, Long>();
-    for (Position end = target; end != null; end = remains.getPredecessors().get(end.epoch())) {
-      lineage.put(end.epoch(), end.sequence());
-    }
+    NavigableMap<Long, Long> lineage = traceLineage(target);
     return findLongestChain(lineage)
         .orElseGet(
             () ->
@@ -189,6 +211,14 @@ final class RepairPlan {
                         .filter(end -> end.epoch() > baseEpoch && end.epoch() < lineage.firstKey())
                         .max(WRITE_ORDER)
                         .orElse(Position.START)));
+  }
+
+  private NavigableMap<Long, Long> traceLineage(Position target) {
+    var lineage = new TreeMap<Long, Long>();
+    for (Position end = target; end != null; end = remains.getPredecessors().get(end.epoch())) {
+      lineage.put(end.epoch(), end.sequence());
+    }
+    return lineage;
   }
 
   private Optional<Chain> findLongestChain(NavigableMap<Long, Long> lineage) {
