@@ -65,7 +65,7 @@ final class CatalogBuilder {
   /** Returns the defects of the cut. Other errors go to {@code scan}. */
   List<String> copyObjects(ObjectScan scan) {
     var listedHashes = new LongHashSet();
-    var cut = new ConsistentCut(source, scan, List.of(), ConsistentCut.LOG_TIMEOUT_MILLIS);
+    var cut = new ConsistentCut(source, scan, List.of(), BucketSession.LOG_TIMEOUT_MILLIS);
     cut.visitCurrent(
         (key, etag) -> {
           synchronized (listedHashes) {

@@ -4,6 +4,7 @@ import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.cli.common.Output;
+import dev.tenure.cli.scan.ErasureRequests;
 import dev.tenure.cli.scan.MemoryBudget;
 import dev.tenure.cli.scan.ObjectScan;
 import dev.tenure.cli.scan.WakeUps;
@@ -13,9 +14,12 @@ import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
 import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadCheck;
+import dev.tenure.core.storage.history.HeadInstaller;
+import dev.tenure.core.storage.history.HeadStatus;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryKeys;
-import dev.tenure.core.storage.history.HistoryStore;
+import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.node.common.OperatorException;
@@ -29,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Creates a new cluster's bucket from one generation.
  *
- * <p>Invariants: an object's head is written after its blobs and its wake-up entry. {@code
- * cluster.json} is written last, and no node starts on the prefix before that.
+ * <p>Invariants: an object's head is written after its blobs and its wake-up entry, and before its
+ * witness. {@code cluster.json} is written last, and no node starts on the prefix before that.
  *
  * <p>Thread: one thread calls the methods in order.
  */
@@ -46,6 +50,7 @@ final class ClusterRestore {
   private final ClusterIdentity cluster;
   private final HistoryStaging staging;
   private final BlobCopier copier;
+  private final HeadInstaller installer;
   private final MemoryBudget memory = new MemoryBudget();
   private final AtomicLong objectCount = new AtomicLong();
 
@@ -91,6 +96,7 @@ final class ClusterRestore {
     this.cluster = marker.cluster;
     this.staging = new HistoryStaging(source.getSession());
     this.copier = new BlobCopier(target);
+    this.installer = target.createInstaller(cluster);
   }
 
   Generation getGeneration() {
@@ -118,7 +124,7 @@ final class ClusterRestore {
     target.deleteKey(BucketMarkers.RESTORE_KEY);
   }
 
-  private void restoreObject(StoredObject object, Position position) {
+  private void restoreObject(StoredObject object, Position last) {
     ObjectKey key = object.history().objectKey();
     if (target.readKey(HistoryKeys.getHeadKey(key)).isEmpty()) {
       Head head =
@@ -126,13 +132,36 @@ final class ClusterRestore {
               ? object.head()
               : memory.runWithin(
                   object.history().estimateRestoreBytes(),
-                  () -> staging.runWithHead(object, position, cut -> prepareHead(key, cut)));
+                  () ->
+                      staging.runWithHead(
+                          object, selectPosition(object, last), cut -> prepareHead(key, cut)));
       // The batches of the original cluster are not restored.
       Head restored = head.withCreation(null);
-      target.<HistoryStore.WriteResult>await(
-          callback -> target.getStore().writeHead(key, StoredHead.ABSENT, restored, callback));
+      HistoryResult<StoredHead> result =
+          target.await(
+              callback ->
+                  installer.installHead(installer.createUnusedTarget(key), restored, callback));
+      if (result instanceof HistoryResult.Failure<StoredHead>) {
+        storeMissingWitness(key);
+      }
+    } else {
+      storeMissingWitness(key);
     }
     objectCount.addAndGet(object.head().isTombstone() ? 0 : 1);
+  }
+
+  /** Another run has written the head, and may have ended before the witness. */
+  private void storeMissingWitness(ObjectKey key) {
+    HeadStatus status = target.read(new HeadCheck(target.getStore(), key)::classifyHead);
+    target.<Boolean>await(callback -> installer.storeMissingWitness(key, status, callback));
+  }
+
+  /**
+   * A generation of release 0.3.0 or earlier has the erasures that were requested early in its run.
+   */
+  private Position selectPosition(StoredObject object, Position last) {
+    return new ErasureRequests(source.getSession(), object)
+        .excludeLateRequest(last, getGeneration().timeMillis());
   }
 
   /**

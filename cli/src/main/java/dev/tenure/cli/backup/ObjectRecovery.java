@@ -2,8 +2,10 @@ package dev.tenure.cli.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.CommandEnvironment;
+import dev.tenure.cli.scan.ErasureRequests;
 import dev.tenure.cli.scan.WakeUps;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.ObjectKey;
@@ -23,7 +25,6 @@ import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryVerifier;
-import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.history.Manifest;
 import dev.tenure.core.storage.history.ManifestWriter;
 import dev.tenure.core.storage.history.OwnerResolver;
@@ -38,7 +39,6 @@ import dev.tenure.core.storage.state.WriteRecord;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -67,6 +67,7 @@ final class ObjectRecovery {
   private final ObjectKey key;
   private final long startNanos = CommandEnvironment.getCurrent().getMonotonicNanos();
   private final HistoryConfig config = HistoryConfig.createDefault();
+  private Position position;
   private @Nullable Occupant occupant;
   private @Nullable Head newHead;
   private Optional<WakeUpEntry> wakeUp = Optional.empty();
@@ -77,23 +78,27 @@ final class ObjectRecovery {
     this.source = staging.getSession();
     this.target = target;
     this.key = key;
+    this.position = requireNonNull(generation.getItems().get(key)).position();
   }
 
-  /** Whether the object had deleted itself in the generation, so that a cluster would erase it. */
-  boolean hasPendingDeletion() {
-    var isDeleted = new AtomicBoolean();
+  /**
+   * Selects the state to recover, which precedes a deletion that the generation has not finished.
+   * It is empty if that state has no write.
+   */
+  Optional<Position> selectPosition() {
     try {
       generation.visitObject(
           key,
-          (object, position) -> {
-            ObjectState state = source.readState(object, new HistoryPoint.AtPosition(position));
-            isDeleted.set(state.getSystemValue(LifecycleMarks.DELETED) != null);
+          (object, last) -> {
+            var requests = new ErasureRequests(source, object);
+            position =
+                requests.excludeLateRequest(
+                    requests.excludeDeletion(last), generation.getGeneration().timeMillis());
           });
-      return isDeleted.get();
     } catch (BucketSession.HistoryException e) {
       // The upload reports the damage.
-      return false;
     }
+    return Optional.of(position).filter(selected -> selected.sequence() > 0);
   }
 
   void readPendingWork() {
@@ -194,7 +199,7 @@ final class ObjectRecovery {
   private void visitBackedUpHead(Consumer<Head> visitor) {
     generation.visitObject(
         key,
-        (object, position) ->
+        (object, _) ->
             staging.runWithHead(
                 object,
                 position,

@@ -1,6 +1,7 @@
 package dev.tenure.cli.backup;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.Output;
 import dev.tenure.cli.scan.CreationRun;
@@ -11,6 +12,7 @@ import dev.tenure.core.storage.history.CreationBatch;
 import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.history.WakeUpEntry;
 import java.io.PrintWriter;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -31,7 +33,13 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: one thread calls the methods in order.
  */
 final class RecoveryBatch {
-  record RecoveredObject(String object, long generation, String time, String position) {}
+  /** The object has no state to recover in the later {@code skippedGenerations}. */
+  record RecoveredObject(
+      String object,
+      long generation,
+      String time,
+      String position,
+      List<Long> skippedGenerations) {}
 
   private final BucketSession target;
   private final ObjectScan scan;
@@ -54,15 +62,18 @@ final class RecoveryBatch {
                 ? descriptor.generations().reversed()
                 : List.of(descriptor.findGeneration(number)))
             .iterator();
+    var skippedGenerations = new ArrayList<Long>();
     while (!pendingIds.isEmpty() && candidates.hasNext()) {
       var stored = new StoredGeneration(backup, candidates.next());
-      pendingIds.removeIf(id -> selectSource(stored, id));
+      pendingIds.removeIf(id -> selectSource(stored, id, skippedGenerations));
+      skippedGenerations.add(stored.getGeneration().number());
     }
     String searched = number == null ? "any generation" : "generation " + number;
     pendingIds.forEach(
         id ->
             scan.addError(
-                id.toString(), "has no writes in " + searched + ", or had already deleted itself"));
+                id.toString(),
+                "has no writes in " + searched + ", or none that precede its deletion"));
   }
 
   /**
@@ -144,22 +155,26 @@ final class RecoveryBatch {
     return scan.getErrorCount() == errorCount;
   }
 
-  private boolean selectSource(StoredGeneration stored, ObjectId id) {
+  private boolean selectSource(
+      StoredGeneration stored, ObjectId id, List<Long> skippedGenerations) {
     Catalog.Item item = stored.getItems().get(ObjectKey.of(id));
     if (item == null || item.position().sequence() == 0) {
       return false;
     }
     var recovery = new ObjectRecovery(stored, target, ObjectKey.of(id));
-    if (recovery.hasPendingDeletion()) {
+    Position position = recovery.selectPosition().orElse(null);
+    if (position == null) {
       return false;
     }
+
     Generation source = stored.getGeneration();
     recoveries.put(
         new RecoveredObject(
             id.toString(),
             source.number(),
             Output.formatTime(source.timeMillis()),
-            item.position().toString()),
+            position.toString(),
+            List.copyOf(skippedGenerations)),
         recovery);
     return true;
   }

@@ -132,6 +132,13 @@ public final class RestoreBackupCommand implements Callable<Integer> {
         .map(RecoveredObject::generation)
         .distinct()
         .forEach(number -> descriptor.findGeneration(number).printWarnings(output.getErr()));
+    recovered.stream()
+        .filter(object -> !object.skippedGenerations().isEmpty())
+        .map(
+            object ->
+                "warning: %s is deleted or empty in the later generations %s, so it lacks any write after %s"
+                    .formatted(object.object(), object.skippedGenerations(), object.time()))
+        .forEach(warning -> output.getErr().println(Output.escape(warning)));
     output.print(
         new RecoveryReport(scan.getErrorCount() == 0, recovered, scan.getErrors()),
         recovered.stream()

@@ -23,6 +23,7 @@ import dev.tenure.core.storage.history.BucketHistories.StoredObject;
 import dev.tenure.core.storage.history.CutHold;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadCheck;
+import dev.tenure.core.storage.history.HeadInstaller;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryCollector;
@@ -34,6 +35,7 @@ import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.Mark;
+import dev.tenure.core.storage.history.OwnerResolver;
 import dev.tenure.core.storage.history.ReachableBlobs;
 import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.state.ObjectState;
@@ -46,6 +48,7 @@ import dev.tenure.node.s3.BucketOptions;
 import dev.tenure.node.s3.LoopBucket;
 import dev.tenure.node.s3.S3Config;
 import dev.tenure.wire.MalformedDataException;
+import dev.tenure.wire.SupportedVersions;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -74,6 +77,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BucketSession implements AutoCloseable {
   public static final int MAX_CONCURRENT_REQUESTS = CommandEnvironment.MAX_CONCURRENT_REQUESTS;
+
+  /** Long enough for the recovery of a node that has just failed. */
+  public static final long LOG_TIMEOUT_MILLIS = 10_000;
+
   private static final long OUTAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long REFUSAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long MIN_SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -186,12 +193,25 @@ public final class BucketSession implements AutoCloseable {
     }
   }
 
-  /** Enables a stored format if it is not enabled yet, or throws if a node does not support it. */
+  /**
+   * Enables a stored format if it is not enabled yet, or throws if a node does not support it. It
+   * creates the cluster on a prefix without one, whose first node might select an earlier format.
+   */
   public void requireFormat(int formatVersion) {
     if (readKey(ClusterIdentity.KEY).isEmpty()) {
-      // The first node on a prefix enables the latest format.
-      return;
+      if (readKey(BucketMarkers.RESTORE_KEY).isPresent()) {
+        throw new OperatorException(
+            this + " holds an unfinished restore; run 'tenure restore-backup' again");
+      } else if (!waitForResult(listPage(Lease.PREFIX, "")).entries().isEmpty()
+          && readKey(ClusterIdentity.KEY).isEmpty()) {
+        throw new OperatorException(
+            "%s has lost its %s; put that key back".formatted(this, ClusterIdentity.KEY));
+      }
+      var created = new ClusterIdentity(environment.createUuid(), Math.max(1, getStoreMillis()));
+      writeKey(
+          ClusterIdentity.KEY, null, Json.encode(created, SupportedVersions.LOCAL.maxFormat()));
     }
+
     List<String> obstacles =
         await(
             callback ->
@@ -202,6 +222,10 @@ public final class BucketSession implements AutoCloseable {
           "this command needs stored format %d, which cannot be enabled: %s"
               .formatted(formatVersion, String.join("; ", obstacles)));
     }
+  }
+
+  public HeadInstaller createInstaller(ClusterIdentity cluster) {
+    return new HeadInstaller(store, cluster, new OwnerResolver(store, LOG_TIMEOUT_MILLIS));
   }
 
   public BucketClient getBucketClient() {

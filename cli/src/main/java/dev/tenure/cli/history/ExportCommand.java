@@ -132,23 +132,13 @@ public final class ExportCommand implements Callable<Integer> {
   private Report export(BucketSession session, ExportBuffer buffer) throws IOException {
     var scan = new ObjectScan(session, output.getErr());
     long logTimeoutMillis =
-        allowsIncomplete ? SegmentReader.NO_WAIT : ConsistentCut.LOG_TIMEOUT_MILLIS;
+        allowsIncomplete ? SegmentReader.NO_WAIT : BucketSession.LOG_TIMEOUT_MILLIS;
     var cut = new ConsistentCut(session, scan, objects.getIds(), logTimeoutMillis);
     ConsistentCut.Visitor visitor =
         (object, position) -> exportObject(session, object, position, buffer);
     if (point instanceof HistoryPoint.AtPosition(Position position)) {
-      // The position is in the history or an error, so a lagging log does not matter.
-      session.refreshLogs(logTimeoutMillis, null);
-      scan.visit(
-          objects.getIds(),
-          "export",
-          key ->
-              session.readObject(
-                  key,
-                  object -> {
-                    exportObject(session, object, position, buffer);
-                    return position;
-                  }));
+      cut.visitAtPosition(position, "export", visitor);
+
     } else if (point instanceof HistoryPoint.AtTime time) {
       if (!allowsIncomplete) {
         ClockCheck.checkOffset(session, "--allow-incomplete selects by the stamps anyway");
@@ -183,6 +173,7 @@ public final class ExportCommand implements Callable<Integer> {
     Claim claim = object.head().claim();
     ObjectId id = object.head().id();
     buffer.removeLine(key);
+
     if (id != null && (position.sequence() > 0 || !objects.getIds().isEmpty())) {
       memory.runWithin(
           object.history().estimateRestoreBytes(),

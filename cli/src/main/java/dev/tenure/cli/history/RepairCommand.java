@@ -4,10 +4,8 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.ObjectIdConverter;
 import dev.tenure.cli.common.Output;
-import dev.tenure.cli.scan.ConsistentCut;
 import dev.tenure.cli.scan.ObjectScan;
 import dev.tenure.cli.scan.Workers;
-import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.HeadInstaller;
@@ -16,7 +14,6 @@ import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.ObjectRepair;
-import dev.tenure.core.storage.history.OwnerResolver;
 import dev.tenure.node.s3.BucketOptions;
 import dev.tenure.wire.FormatVersion;
 import java.util.ArrayList;
@@ -30,6 +27,7 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -56,7 +54,9 @@ public final class RepairCommand implements Callable<Integer> {
         description = "The objects to repair.")
     List<ObjectId> ids = new ArrayList<>();
 
-    @Option(names = "--all", description = "Repair every object whose head is damaged.")
+    @Option(
+        names = "--all",
+        description = "Repair every object whose head is damaged, and store missing witnesses.")
     boolean selectsAll;
 
     @Option(
@@ -78,6 +78,7 @@ public final class RepairCommand implements Callable<Integer> {
           "Also repair an object or log whose writes are missing. The lost keys cannot be put back afterwards.")
   private boolean acceptsLoss;
 
+  private final AtomicLong storedWitnessCount = new AtomicLong();
   private final Map<String, ObjectRepair.Result> resultsByObject = new ConcurrentSkipListMap<>();
 
   @Override
@@ -91,7 +92,8 @@ public final class RepairCommand implements Callable<Integer> {
       }
       session.requireFormat(FormatVersion.ERASURE_LIMIT);
       var scan = new ObjectScan(session, output.getErr());
-      HeadInstaller installer = createInstaller(session);
+      HeadInstaller installer =
+          session.createInstaller(session.readClusterIdentity().orElseThrow());
       if (targets.selectsAll) {
         var damagedHeads = new ConcurrentHashMap<ObjectKey, HeadStatus.Damaged>();
         scan.visitKeys(
@@ -104,6 +106,9 @@ public final class RepairCommand implements Callable<Integer> {
                 damagedHeads.put(key, damaged);
                 session.runOperation(
                     onDone -> installer.owners().requestSearch(key, damaged, onDone));
+              } else if (session.<Boolean>await(
+                  callback -> installer.storeMissingWitness(key, status, callback))) {
+                storedWitnessCount.incrementAndGet();
               }
             });
         damagedHeads.forEach(
@@ -116,15 +121,6 @@ public final class RepairCommand implements Callable<Integer> {
       printReport(scan);
       return scan.getExitCode();
     }
-  }
-
-  private static HeadInstaller createInstaller(BucketSession session) {
-    ClusterIdentity cluster =
-        session.readClusterIdentity().orElse(new ClusterIdentity(new UUID(0, 0), 1));
-    return new HeadInstaller(
-        session.getStore(),
-        cluster,
-        new OwnerResolver(session.getStore(), ConsistentCut.LOG_TIMEOUT_MILLIS));
   }
 
   private static Set<ObjectKey> listObjectKeys(BucketSession session) {
@@ -180,6 +176,9 @@ public final class RepairCommand implements Callable<Integer> {
         });
     if (lines.isEmpty() && scan.getErrorCount() == 0) {
       lines.add("no head is damaged");
+    }
+    if (storedWitnessCount.get() > 0) {
+      lines.add("stored the missing witnesses of %s objects".formatted(storedWitnessCount));
     }
     output.print(new Report(objects, scan.getErrors()), lines.toArray(String[]::new));
   }

@@ -10,7 +10,9 @@ import dev.tenure.cli.scan.MemoryBudget;
 import dev.tenure.cli.scan.MessageAudit;
 import dev.tenure.cli.scan.ObjectScan;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
+import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.History;
+import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.HistoryVerifier;
 import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.state.ObjectState;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.agrona.collections.LongHashSet;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -28,6 +31,8 @@ import picocli.CommandLine.Mixin;
     name = "verify",
     description = "Restore objects from the bucket alone, and check contiguity and checksums.")
 public final class VerifyCommand implements Callable<Integer> {
+  private static final String WITNESS_NOTE =
+      "; %d objects have no witness that would show a lost head, so run 'tenure repair --all'";
   private static final String UNCOMPARED_NOTE =
       "Not checked: whether this prefix has every confirmed write. Its content cannot show that; if it is a copy or a replica, give --original-endpoint.";
 
@@ -40,6 +45,7 @@ public final class VerifyCommand implements Callable<Integer> {
       long verifiedObjects,
       long writes,
       long writesOnlyInSegments,
+      long objectsWithoutWitness,
       long failedObjects,
       List<ObjectScan.ObjectError> errors) {}
 
@@ -54,6 +60,7 @@ public final class VerifyCommand implements Callable<Integer> {
   private final AtomicLong tailWriteCount = new AtomicLong();
   private final MemoryBudget memory = new MemoryBudget();
   private boolean isComparedWithOriginal;
+  private int missingWitnessCount;
 
   @Override
   public Integer call() {
@@ -78,16 +85,18 @@ public final class VerifyCommand implements Callable<Integer> {
               objectCount.get(),
               writeCount.get(),
               tailWriteCount.get(),
+              missingWitnessCount,
               scan.getErrorCount(),
               scan.getErrors());
       output.print(
           report,
           "%d objects verified, with %d writes (%d only in segments); %d objects failed"
-              .formatted(
-                  report.verifiedObjects,
-                  report.writes,
-                  report.writesOnlyInSegments,
-                  report.failedObjects));
+                  .formatted(
+                      report.verifiedObjects,
+                      report.writes,
+                      report.writesOnlyInSegments,
+                      report.failedObjects)
+              + (missingWitnessCount == 0 ? "" : WITNESS_NOTE.formatted(missingWitnessCount)));
       if (!isComparedWithOriginal && prefix.readKey(BucketMarkers.BACKUP_KEY).isEmpty()) {
         output.getErr().println(UNCOMPARED_NOTE);
       }
@@ -110,6 +119,7 @@ public final class VerifyCommand implements Callable<Integer> {
         key ->
             session.readObject(
                 key, object -> verify(session, object, state -> audit.addObject(object, state))));
+    missingWitnessCount = countMissingWitnesses(session);
     StaleHeadScan.reportStaleHeads(session, scan);
     audit.reportMissingCauses(scan, output.getErr());
     session
@@ -120,6 +130,18 @@ public final class VerifyCommand implements Callable<Integer> {
       session.runOperation(
           new BucketOrigin(session.getBucketClient(), session.getConfig().url())::markAsVerified);
     }
+  }
+
+  /** A full restore of release 0.3.0 or earlier has stored none. */
+  private static int countMissingWitnesses(BucketSession session) {
+    var hashes = new LongHashSet();
+    session.visitEntries(
+        HistoryKeys.HEAD_PREFIX,
+        entry -> HistoryKeys.parseHeadKey(entry.key()).ifPresent(key -> hashes.add(key.high())));
+    session.visitEntries(
+        HeadWitness.PREFIX,
+        entry -> HeadWitness.parseKey(entry.key()).ifPresent(key -> hashes.remove(key.high())));
+    return hashes.size();
   }
 
   private void verifyBackup(StoredBackup backup, ObjectScan scan) {

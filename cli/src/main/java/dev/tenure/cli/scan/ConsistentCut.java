@@ -42,8 +42,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: one thread makes one visit.
  */
 public final class ConsistentCut {
-  /** Long enough for the recovery of a node that has just failed. */
-  public static final long LOG_TIMEOUT_MILLIS = 10_000;
 
   /**
    * How long before a requested time, or the end of an incomplete log, the cause of each message
@@ -52,6 +50,7 @@ public final class ConsistentCut {
   private static final long MESSAGE_WINDOW_MILLIS = 10_000;
 
   private static final int NO_CLUSTER = 0;
+  private static final UnchangedObjects NO_UNCHANGED_OBJECTS = (_, _) -> Optional.empty();
   private static final HistoryPoint NO_RECORDS = new HistoryPoint.AtSequence(0);
   private static final HistoryPoint ALL_RECORDS = new HistoryPoint.AtSequence(Long.MAX_VALUE);
 
@@ -75,6 +74,8 @@ public final class ConsistentCut {
   private final List<ObjectId> objects;
   private final long logTimeoutMillis;
   private final int formatVersion;
+  private final long startMillis = CommandEnvironment.getCurrent().getWallMillis();
+  private final long startStoreMillis;
   private final Set<IncarnationId> incompleteLogs = new LinkedHashSet<>();
   private final MessageReader reader;
   private final List<String> defects = new ArrayList<>();
@@ -92,6 +93,7 @@ public final class ConsistentCut {
             .readKey(ClusterIdentity.KEY, body -> Json.findFormatVersion(body).orElse(NO_CLUSTER))
             .orElse(NO_CLUSTER);
     this.reader = new MessageReader(session);
+    this.startStoreMillis = session.getStoreMillis();
   }
 
   /**
@@ -102,24 +104,50 @@ public final class ConsistentCut {
    */
   public void visitCurrent(UnchangedObjects unchanged, String label, Visitor visitor) {
     var content = new CutContent(session, reader, objects, visitor);
-    if (objects.size() == 1) {
-      Function<StoredObject, Position> selector =
-          object -> selectPosition(object, ALL_RECORDS, NO_RECORDS);
-      runUnderHold(
-          () ->
-              readWithFreshLogs(
-                  () ->
-                      visitObjects(
-                          unchanged,
-                          label,
-                          content,
-                          object -> Selection.create(object.head(), selector.apply(object)),
-                          selector)));
-      return;
-    }
-    var bounds = new CutBounds(session, scan, objects, unchanged);
-    bounds.readEarlierPositions();
-    runUnderHold(() -> visitWithinBounds(bounds, unchanged, label, content));
+    runUnderHold(
+        () -> {
+          if (objects.size() == 1) {
+            visitSingleObject(
+                label,
+                content,
+                object ->
+                    excludeLateErasure(object, selectPosition(object, ALL_RECORDS, NO_RECORDS)));
+          } else {
+            var bounds = new CutBounds(session, scan, objects, unchanged);
+            bounds.readEarlierPositions(
+                hold == null ? Long.MAX_VALUE : startStoreMillis - MessageCheck.MAX_SKEW_MILLIS);
+            visitWithinBounds(bounds, unchanged, label, content);
+          }
+        });
+  }
+
+  /** Visits the one named object at {@code position}, which is in its history or is an error. */
+  public void visitAtPosition(Position position, String label, Visitor visitor) {
+    var content = new CutContent(session, reader, objects, visitor);
+    runUnderHold(() -> visitSingleObject(label, content, _ -> position));
+    // No later write matters.
+    incompleteLogs.clear();
+  }
+
+  /** One object has no messages to check, so it needs one wait for the logs. */
+  private void visitSingleObject(
+      String label, CutContent content, Function<StoredObject, Position> selector) {
+    var bounds = new CutBounds(session, scan, objects, NO_UNCHANGED_OBJECTS);
+    bounds.readEarlierPositions(Long.MAX_VALUE);
+    Function<StoredObject, Selection> findChecked =
+        object -> {
+          if (!object.isHeld() && bounds.getEarlier(object).isDeletedIn(object)) {
+            content.addErasedObject(object);
+          }
+          return Selection.create(object.head(), object.history().getLast().position());
+        };
+    readWithFreshLogs(
+        () -> visitObjects(NO_UNCHANGED_OBJECTS, label, content, findChecked, selector));
+    checkHold(content);
+  }
+
+  private Position excludeLateErasure(StoredObject object, Position position) {
+    return new ErasureRequests(session, object).excludeLateRequest(position, startMillis);
   }
 
   private void visitWithinBounds(
@@ -130,8 +158,12 @@ public final class ConsistentCut {
     var earlier = new EarlierMessages(session, reader);
     Function<StoredObject, Position> selector =
         object -> {
-          Position position = selectPosition(object, point, bounds.getRequired(object));
-          if (object.isHeld()) {
+          Position selected = selectPosition(object, point, bounds.getRequired(object));
+          Position position = excludeLateErasure(object, selected);
+          if (position.sequence() < bounds.getEarlier(object).position().sequence()) {
+            position = selected;
+          }
+          if (object.isHeld() || !position.equals(selected)) {
             bounds.dropRequired(object.history().objectKey());
           }
           return position;
@@ -170,11 +202,26 @@ public final class ConsistentCut {
 
   /** Visits the cut of the writes that their owners stamped up to {@code point}. */
   public void visitAt(HistoryPoint.AtTime point, String label, Visitor visitor) {
+    var content = new CutContent(session, reader, objects, visitor);
+    Function<StoredObject, Position> selector =
+        object ->
+            findRetainedPosition(
+                object.head(), session.findPrefixEnd(object.history(), point).position());
     runUnderHold(
-        () -> visitStampedWrites(point, label, new CutContent(session, reader, objects, visitor)));
+        () -> {
+          if (objects.size() == 1) {
+            visitSingleObject(label, content, selector);
+          } else {
+            visitStampedWrites(point, label, content, selector);
+          }
+        });
   }
 
-  private void visitStampedWrites(HistoryPoint.AtTime point, String label, CutContent content) {
+  private void visitStampedWrites(
+      HistoryPoint.AtTime point,
+      String label,
+      CutContent content,
+      Function<StoredObject, Position> selector) {
     var checkedAfter =
         new HistoryPoint.AtTime(
             computeEarliestEndMillis(session.readOpenLeases(), point) - MESSAGE_WINDOW_MILLIS);
@@ -182,29 +229,22 @@ public final class ConsistentCut {
     readWithFreshLogs(
         () ->
             visitObjects(
-                (_, _) -> Optional.empty(),
+                NO_UNCHANGED_OBJECTS,
                 label,
                 content,
-                object -> {
-                  var checked =
-                      Selection.create(
-                          object.head(), selectPosition(object, checkedAfter, NO_RECORDS));
-                  return objects.size() == 1 ? checked : earlier.addObject(object, checked);
-                },
-                object -> {
-                  Mark selected = session.findPrefixEnd(object.history(), point);
-                  return findRetainedPosition(object.head(), selected.position());
-                }));
-    if (objects.size() != 1) {
-      // A complete log then has the cause of every visited record.
-      session.refreshLogs(logTimeoutMillis, hold);
-      defects.addAll(
-          new MessageCheck(session, scan, reader, content, earlier, formatVersion)
-              .lowerPositions(label));
-      defects.addAll(
-          new ErasureCheck(session, scan, reader, content, earlier, point).findDefects());
-      addErasureDefects(content);
-    }
+                object ->
+                    earlier.addObject(
+                        object,
+                        Selection.create(
+                            object.head(), selectPosition(object, checkedAfter, NO_RECORDS))),
+                selector));
+    // A complete log then has the cause of every visited record.
+    session.refreshLogs(logTimeoutMillis, hold);
+    defects.addAll(
+        new MessageCheck(session, scan, reader, content, earlier, formatVersion)
+            .lowerPositions(label));
+    defects.addAll(new ErasureCheck(session, scan, reader, content, earlier, point).findDefects());
+    addErasureDefects(content);
   }
 
   /** Whether a log was not in the bucket, which a later run may find there. */
@@ -281,8 +321,10 @@ public final class ConsistentCut {
 
   private void addErasureDefects(CutContent content) {
     defects.addAll(
-        MessageCheck.describeObjects(
-            session, content.getErasedKeys(), MessageCheck.ERASURE_DEFECT));
+        objects.size() == 1
+            ? List.of(objects.getFirst() + " was deleted during this command")
+            : MessageCheck.describeObjects(
+                session, content.getErasedKeys(), MessageCheck.ERASURE_DEFECT));
   }
 
   /** Makes the reads of {@code pass} wait for the writes confirmed so far. */
@@ -339,6 +381,9 @@ public final class ConsistentCut {
               key,
               findChecked,
               object -> {
+                if (!objects.isEmpty()) {
+                  ObjectScan.checkExistence(object.head());
+                }
                 Position position = selector.apply(object);
                 heads.checkBatch(object.head(), position);
                 return position;

@@ -1,15 +1,12 @@
 package dev.tenure.cli.scan;
 
 import dev.tenure.cli.common.BucketSession;
-import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.storage.history.CreationBatch;
 import dev.tenure.core.storage.history.HeadInstaller;
-import dev.tenure.core.storage.history.OwnerResolver;
 import dev.tenure.core.storage.history.WakeUpEntry;
 import dev.tenure.wire.FormatVersion;
 import java.io.PrintWriter;
 import java.util.Collection;
-import java.util.UUID;
 
 /** One run of {@code import} or {@code restore-backup OBJECT} in its batch. Thread: any. */
 public record CreationRun(BucketSession session, CreationBatch batch) {
@@ -17,11 +14,8 @@ public record CreationRun(BucketSession session, CreationBatch batch) {
   public static CreationRun start(
       BucketSession session, String command, byte[] sourceDigest, boolean hasPendingWork) {
     session.requireFormat(FormatVersion.ERASURE_LIMIT);
-    // Before the first node has started, the prefix has no identity.
-    ClusterIdentity cluster =
-        session.readClusterIdentity().orElseGet(() -> new ClusterIdentity(new UUID(0, 0), 1));
-    var owners = new OwnerResolver(session.getStore(), ConsistentCut.LOG_TIMEOUT_MILLIS);
-    var installer = new HeadInstaller(session.getStore(), cluster, owners);
+    HeadInstaller installer = session.createInstaller(session.readClusterIdentity().orElseThrow());
+
     return new CreationRun(
         session,
         session.read(

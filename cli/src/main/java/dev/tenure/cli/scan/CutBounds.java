@@ -5,7 +5,11 @@ import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
+import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryPoint;
+import dev.tenure.core.storage.history.Manifest;
+import dev.tenure.core.storage.history.Mark;
 import dev.tenure.core.storage.history.StoredHead;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,12 +21,12 @@ import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
- * Brackets one instant with two positions of each object, by the order of requests and without a
- * clock. That instant lies between the two reads, and a {@link ConsistentCut} contains it.
+ * Brackets one instant with two positions of each object, and a {@link ConsistentCut} contains it.
+ * The instant is the creation of the hold, or without one lies between the two reads.
  *
  * <p>Invariants: every write up to the earlier position was confirmed before the instant, so its
  * causes are in the cut. Every write that was confirmed before the instant is at or before the
- * required position.
+ * required position, whatever the clocks say.
  *
  * <p>Thread: any for the getters.
  */
@@ -59,8 +63,13 @@ final class CutBounds {
     this.unchanged = unchanged;
   }
 
-  /** Reads only heads, because waiting for a log would put its records after the instant. */
-  void readEarlierPositions() {
+  /**
+   * Reads only heads, because waiting for a log would put its records after the instant.
+   *
+   * @param maxTimeMillis precedes the hold. An erasure during this call makes its object end as
+   *     early as the hold, so a later record may lack its cause.
+   */
+  void readEarlierPositions(long maxTimeMillis) {
     visitObjects(
         (key, etag) -> {
           Optional<Position> known = unchanged.findPosition(key, etag);
@@ -77,14 +86,27 @@ final class CutBounds {
         "read heads",
         key -> {
           StoredHead stored = session.readHead(key);
-          Position last = stored.head().getLastPosition();
+          Head head = stored.head();
           putBounds(
               new Bounds(
                   key,
-                  Selection.create(stored.head(), last),
-                  last,
+                  Selection.create(head, findLastPosition(key, head, maxTimeMillis)),
+                  head.getLastPosition(),
                   ObjectScan.computeReleasedVersion(stored)));
         });
+  }
+
+  private Position findLastPosition(ObjectKey key, Head head, long maxTimeMillis) {
+    Manifest manifest = head.manifest();
+    if (manifest.getLast().timeMillis() <= maxTimeMillis) {
+      return head.getLastPosition();
+    } else if (manifest.getStart().timeMillis() > maxTimeMillis) {
+      return Position.START;
+    }
+    Mark last =
+        session.findRetainedPrefixEnd(
+            new History(key, manifest), new HistoryPoint.AtTime(maxTimeMillis));
+    return ConsistentCut.findRetainedPosition(head, last.position());
   }
 
   /** Reads what has an owner or has changed. The session's logs must have been refreshed. */

@@ -57,7 +57,16 @@ public final class ObjectScan {
 
   /** Visits {@code objects}, each of which must exist, or every head if the list is empty. */
   public void visit(List<ObjectId> objects, String label, Consumer<ObjectKey> visitor) {
-    visit(objects, (_, _) -> true, label, visitor);
+    visit(
+        objects,
+        (_, _) -> true,
+        label,
+        key -> {
+          if (!objects.isEmpty()) {
+            checkExistence(session.readIntactHead(key).head());
+          }
+          visitor.accept(key);
+        });
   }
 
   void visit(
@@ -71,7 +80,7 @@ public final class ObjectScan {
         visitAllHeads(workers, progress, headFilter, visitor);
       }
       for (ObjectId id : new LinkedHashSet<>(objects)) {
-        workers.submit(() -> runChecked(id.toString(), () -> visitExisting(id, visitor)));
+        workers.submit(() -> runChecked(id.toString(), () -> visitor.accept(ObjectKey.of(id))));
       }
     }
   }
@@ -116,13 +125,11 @@ public final class ObjectScan {
     return getErrorCount() == 0 ? 0 : 1;
   }
 
-  private void visitExisting(ObjectId id, Consumer<ObjectKey> visitor) {
-    Head head = session.readIntactHead(ObjectKey.of(id)).head();
+  static void checkExistence(Head head) {
     if (head.id() == null) {
       throw new BucketSession.HistoryException(
           head.revision() == 0 ? "does not exist" : "was deleted");
     }
-    visitor.accept(ObjectKey.of(id));
   }
 
   private void visitAllHeads(

@@ -162,7 +162,7 @@ class DamageDuringCommandTest extends BackupFixtureTest {
             };
     try (BucketSession session = openSession("test").createView(addHook)) {
       var scan = new ObjectScan(session, new PrintWriter(Writer.nullWriter()));
-      var cut = new ConsistentCut(session, scan, List.of(), ConsistentCut.LOG_TIMEOUT_MILLIS);
+      var cut = new ConsistentCut(session, scan, List.of(), BucketSession.LOG_TIMEOUT_MILLIS);
       cut.visitCurrent(
           (_, etag) -> Optional.of(new Position(1, 1)).filter(_ -> etag.equals(earlierHead.etag())),
           "cut",

@@ -2,16 +2,23 @@ package dev.tenure.cli.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterIdentity;
+import dev.tenure.core.cluster.lease.Lease;
+import dev.tenure.core.cluster.membership.MemberKeys;
+import dev.tenure.core.model.Verdict;
+import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.SupportedVersions;
 import java.io.IOException;
 import java.util.UUID;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The cases that change nothing. {@code bin/check-upgrade} enables a format. */
+/** The cases that need no node. {@code bin/check-upgrade} enables a format in a fleet. */
 class EnableFormatCommandTest extends EmulatedBucketTest {
   private static final int MAX_FORMAT = SupportedVersions.LOCAL.maxFormat();
 
@@ -35,6 +42,41 @@ class EnableFormatCommandTest extends EmulatedBucketTest {
     assertThat(result.output() + result.errorOutput()).contains(expectedMessage);
     try (BucketSession session = openSession("test")) {
       assertThat(session.readKey(ClusterIdentity.KEY).orElseThrow().body()).isEqualTo(body);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsForAnEarlierReleaseOnlyUntilItsLeaseIsRevoked(boolean isClosed)
+      throws IOException, InterruptedException {
+    putObject(ClusterIdentity.KEY, Json.encode(new ClusterIdentity(UUID.randomUUID(), 1), 4));
+    try (BucketSession session = openSession("test")) {
+      BackupFixtureTest.writeLog(
+          session,
+          BackupFixtureTest.LARGE_KEY,
+          new Position(1, 1),
+          isClosed ? new Lease.Closure(1, 1, 1, Verdict.COMPLETE) : null);
+    }
+    putObject(
+        listKeys(MemberKeys.PREFIX).findFirst().orElseThrow(),
+        Json.encode(new SupportedVersions(3, 4, 4)));
+
+    Result result = run("repair", "--all");
+
+    assertThat(result.errorOutput().contains("node does not support it")).isEqualTo(!isClosed);
+    assertThat(readEnabledFormat()).isEqualTo(isClosed ? FormatVersion.ERASURE_LIMIT : 4);
+  }
+
+  @Test
+  void enablesTheFormatOfAnImportIntoAnEmptyPrefix() throws IOException {
+    assertThat(run("import", writeBoards("boards.jsonl", 1, "v").toString()).exitCode()).isZero();
+
+    assertThat(readEnabledFormat()).isEqualTo(MAX_FORMAT);
+  }
+
+  private int readEnabledFormat() {
+    try (BucketSession session = openSession("test")) {
+      return session.readRequiredKey(ClusterIdentity.KEY, Json::findFormatVersion).orElseThrow();
     }
   }
 }

@@ -124,6 +124,58 @@ class ErasureDuringCutTest extends MessageFixtureTest {
     assertThat(visitCut(() -> eraseWithoutHeldHead(SECOND, erasure))).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"purge", "delete"})
+  void includesAnObjectThatIsErasedBeforeItsHeadIsFirstRead(String erasure) {
+    createObjects(5);
+    long nowMillis = System.currentTimeMillis();
+    onListing =
+        () -> {
+          onListing = () -> {};
+          storeHeldHead(FIRST);
+          deliverMessage(FIRST, nowMillis, SECOND, nowMillis);
+          eraseObject(FIRST, erasure);
+        };
+
+    assertThat(visitCut(() -> {})).isEmpty();
+
+    assertThat(List.of(getSequence(FIRST), getSequence(SECOND))).containsExactly(1L, 1L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void includesOrReportsASingleObjectThatIsDeletedDuringTheWaitForItsLog(
+      boolean hasHold, boolean isNameReused) {
+    createObjects(5);
+    isReadOnly = !hasHold;
+    claimObject(FIRST, 100, null);
+    onNextLogRead.set(
+        () -> {
+          eraseObject(FIRST, "delete");
+          if (isNameReused) {
+            appendRecord(FIRST, 2, new Operation.Put("successor", new byte[1]));
+          }
+        });
+
+    try (BucketSession session =
+        openSession("test").createView(bucket -> interceptListings(bucket, () -> {}))) {
+      var scan = new ObjectScan(session, new PrintWriter(Writer.nullWriter()));
+      var cut = new ConsistentCut(session, scan, List.of(FIRST), BucketSession.LOG_TIMEOUT_MILLIS);
+      cut.visitCurrent(
+          (_, _) -> Optional.empty(),
+          "cut",
+          (object, position) ->
+              visits.put(ObjectKey.of(FIRST), new Visit(object.head(), position)));
+
+      if (hasHold) {
+        assertThat(cut.describeDefects()).isEmpty();
+        assertThat(getVisit(FIRST).position()).isEqualTo(new Position(1, 1));
+      } else {
+        assertThat(cut.describeDefects()).contains(FIRST + " was deleted during this command");
+      }
+    }
+  }
+
   /** The head shows no erasure at the visit, because the purge stores the held head first. */
   @Test
   void goesBackToAHeldHeadThatAppearsAfterTheVisit() {
@@ -158,7 +210,7 @@ class ErasureDuringCutTest extends MessageFixtureTest {
         openSession("test")
             .createView(bucket -> interceptListings(bucket, listingCount::incrementAndGet))) {
       var scan = new ObjectScan(session, new PrintWriter(Writer.nullWriter()));
-      new ConsistentCut(session, scan, List.of(), ConsistentCut.LOG_TIMEOUT_MILLIS)
+      new ConsistentCut(session, scan, List.of(), BucketSession.LOG_TIMEOUT_MILLIS)
           .visitAt(new HistoryPoint.AtTime(60_000), "cut", (_, _) -> {});
     }
 
@@ -462,7 +514,7 @@ class ErasureDuringCutTest extends MessageFixtureTest {
     deliverMessage(FIRST, 3000, SECOND, 1000);
     try (BucketSession session = openSession("test")) {
       var scan = new ObjectScan(session, new PrintWriter(Writer.nullWriter()));
-      var cut = new ConsistentCut(session, scan, List.of(), ConsistentCut.LOG_TIMEOUT_MILLIS);
+      var cut = new ConsistentCut(session, scan, List.of(), BucketSession.LOG_TIMEOUT_MILLIS);
 
       cut.visitAt(
           new HistoryPoint.AtTime(2000),
@@ -621,7 +673,7 @@ class ErasureDuringCutTest extends MessageFixtureTest {
     try (BucketSession session =
         openSession("test").createView(bucket -> interceptListings(bucket, beforeListing))) {
       var scan = new ObjectScan(session, new PrintWriter(Writer.nullWriter()));
-      var cut = new ConsistentCut(session, scan, List.of(), ConsistentCut.LOG_TIMEOUT_MILLIS);
+      var cut = new ConsistentCut(session, scan, List.of(), BucketSession.LOG_TIMEOUT_MILLIS);
       cut.visitCurrent(
           (key, _) -> {
             if (betweenVisits != null

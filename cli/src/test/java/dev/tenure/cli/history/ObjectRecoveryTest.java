@@ -298,14 +298,12 @@ class ObjectRecoveryTest extends BackupFixtureTest {
   }
 
   @Test
-  void skipsAGenerationInWhichTheObjectHadDeletedItself() {
+  void recoversTheStateBeforeTheObjectDeletedItself() {
     appendOperation(new Operation.SystemPut(LifecycleMarks.DELETED, new byte[1]));
     checkSuccess(runBackup());
     deleteObject(LARGE_KEY);
 
-    checkFailure(
-        runRestore("test", "board/large", "--generation", "2"), "had already deleted itself");
-    checkSuccess(runRestore("test", "board/large"));
+    checkSuccess(runRestore("test", "board/large", "--generation", "2"));
 
     checkRecovered();
   }

@@ -13,6 +13,7 @@ import dev.tenure.core.storage.history.CutHold;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeldHeads;
 import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryVerifier;
 import dev.tenure.core.storage.history.HoldKeys;
 import dev.tenure.core.storage.state.ObjectState;
@@ -55,6 +56,24 @@ class HoldTest {
 
     assertThat(readValue(hold, "key")).isEqualTo("confirmed");
     assertThat(readObject(hold).history().findSurvivingPosition(confirmed)).isEqualTo(confirmed);
+    releaseHold(hold);
+    checkErasedWithin(Duration.ofSeconds(65));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsTheHistoryFromBeforeAnOperatorsRequest(boolean isDeletion) {
+    Position confirmed = objects.post(FIRST, "put key confirmed").position();
+    CutHold hold = acquireHold();
+
+    ObjectCommand command =
+        isDeletion
+            ? new ObjectCommand.RequestDeletion()
+            : new ObjectCommand.Purge(new HistoryPoint.AtSequence(Long.MAX_VALUE));
+    assertThat(objects.executeCommand(FIRST, command)).isInstanceOf(ObjectCommand.Done.class);
+
+    assertThat(readValue(hold, "key")).isEqualTo("confirmed");
+    assertThat(readObject(hold).history().getLast().position()).isEqualTo(confirmed);
     releaseHold(hold);
     checkErasedWithin(Duration.ofSeconds(65));
   }

@@ -8,6 +8,7 @@ import dev.tenure.core.model.RandomIds;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Disk;
 import dev.tenure.core.port.Scheduler;
+import dev.tenure.core.storage.history.BatchStore;
 import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.MalformedDataException;
 import java.util.Optional;
@@ -77,7 +78,16 @@ public record DiskIdentity(UUID clusterId, UUID diskId) {
             if (found.isPresent()) {
               joinCluster(stored, found.get());
             } else if (stored == null) {
-              createCluster();
+              // An import of release 0.3.0 leaves heads of its format in a prefix without a
+              // cluster.
+              bucket.listPage(
+                  BatchStore.PREFIX,
+                  "",
+                  batches ->
+                      createCluster(
+                          batches.entries().isEmpty()
+                              ? maxFormat
+                              : Math.max(maxFormat, FormatVersion.ERASURE_LIMIT)));
             } else {
               refuse(
                   "the data directory belongs to cluster %s, but the bucket has no %s"
@@ -86,12 +96,12 @@ public record DiskIdentity(UUID clusterId, UUID diskId) {
           });
     }
 
-    private void createCluster() {
+    private void createCluster(int formatVersion) {
       byte[] body =
           Json.encode(
               new ClusterIdentity(
                   RandomIds.createId(random), Math.max(1, scheduler.getWallMillis())),
-              maxFormat);
+              formatVersion);
       new ConditionalWriter(bucket).write(ClusterIdentity.KEY, null, body, _ -> readCluster(null));
     }
 

@@ -165,6 +165,30 @@ public final class ObjectCommands<R extends ResidentObject> {
           () -> router.route(object.getId(), 1, command, deadlineNanos, callback));
       return;
     }
+    if (object.isRunning()
+        && (command instanceof ObjectCommand.RequestDeletion
+            || command instanceof ObjectCommand.Purge)) {
+      // A cut that had the request would repeat the erasure in each cluster that is made from it.
+      object.preserveForHolds(
+          () -> {
+            if (router.isExpired(deadlineNanos)) {
+              callback.accept(createUnknown(object.getId()));
+            } else if (object.isRunning()) {
+              dispatchCommand(object, command, deadlineNanos, callback);
+            } else {
+              router.route(object.getId(), 1, command, deadlineNanos, callback);
+            }
+          });
+    } else {
+      dispatchCommand(object, command, deadlineNanos, callback);
+    }
+  }
+
+  private void dispatchCommand(
+      ClaimedObject<R> object,
+      ObjectCommand command,
+      long deadlineNanos,
+      Consumer<Result> callback) {
     switch (command) {
       case ObjectCommand.Restore(HistoryPoint point) ->
           editRunner.startOrJoin(

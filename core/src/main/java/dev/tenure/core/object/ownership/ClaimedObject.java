@@ -349,6 +349,17 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
         () -> updates.writeTombstone(state == null ? null : state.snapshot()));
   }
 
+  /**
+   * Keeps the history so far for each running backup or export (R20). {@code onDone} also runs if
+   * the claim ends first.
+   */
+  public void preserveForHolds(Runnable onDone) {
+    var isDone = new Pending<Boolean>();
+    isDone.await(_ -> onDone.run());
+    awaitEnding(_ -> isDone.complete(false));
+    updates.preserveBeforeRequest(() -> isDone.complete(true));
+  }
+
   /** Returns the limit of the head, with the finished purges that it does not have yet. */
   public ErasureLimit getErasureLimit() {
     return checkpointer.getErasureLimit();

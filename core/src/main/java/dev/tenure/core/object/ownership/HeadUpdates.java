@@ -296,6 +296,18 @@ final class HeadUpdates {
         });
   }
 
+  /** Precedes the record that requests an erasure. It reports nothing if the object stops first. */
+  void preserveBeforeRequest(Runnable onDone) {
+    submitTask(
+        onEnded ->
+            preserveForHolds(
+                onEnded,
+                () -> {
+                  onEnded.run();
+                  onDone.run();
+                }));
+  }
+
   /** Stores a head with every record so far for each hold (R20). */
   private void preserveForHolds(Runnable onEnded, Runnable onPreserved) {
     var heldHeads = new HeldHeads(host.backgroundStore());

@@ -84,7 +84,7 @@ public final class CreationBatch {
     return installer;
   }
 
-  /** It writes nothing. */
+  /** It writes only a witness that an interrupted run has left out. */
   public void findOccupant(ObjectKey key, Consumer<HistoryResult<Occupant>> callback) {
     installer
         .owners()
@@ -110,7 +110,10 @@ public final class CreationBatch {
               boolean isStaged = uncommitted.isPresent() && mark.isUnclaimedIn(head);
               if (mark.batchId().equals(record.id()) && (isStaged || uncommitted.isEmpty())) {
                 boolean isDeleted = head.erasureLimit().deletedEpoch() >= mark.epoch();
-                callback.accept(new Success<>(new Installed(mark.epoch(), isDeleted)));
+                installer.storeMissingWitness(
+                    key,
+                    resolution.status(),
+                    _ -> callback.accept(new Success<>(new Installed(mark.epoch(), isDeleted))));
               } else {
                 reportOccupant(key, resolution, isStaged, callback);
               }

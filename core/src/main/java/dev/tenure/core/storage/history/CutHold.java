@@ -58,10 +58,15 @@ public final class CutHold {
     writer.deleteOnce(getKey(), onDone);
   }
 
-  /** Reads the head that an erasure before {@code current} has stored for this hold. */
+  /**
+   * Reads the head that an erasure has stored for this hold. One that {@code current} does not show
+   * yet has an owner or a wake-up entry.
+   */
   void findHeldHead(
       ObjectKey objectKey, Head current, Consumer<HistoryResult<Optional<Head>>> callback) {
     if (current.isTombstone()
+        || current.owner() != null
+        || current.claim().indexedWakeUpMillis() != Long.MAX_VALUE
         || current.erasureLimit().deletedEpoch() >= firstEpoch
         || current.manifest().getStart().sequence() > 0) {
       new HeldHeads(store).readHead(id, objectKey, callback);

@@ -1,0 +1,128 @@
+package dev.tenure.cli.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.cli.common.BucketSession;
+import dev.tenure.core.object.model.SystemKeys;
+import dev.tenure.core.storage.history.ErasureLimit;
+import dev.tenure.core.storage.history.HeadWitness;
+import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.core.storage.history.LifecycleMarks;
+import dev.tenure.core.storage.state.Operation;
+import dev.tenure.wire.FormatVersion;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * An object that a command has created is as safe from a lost key as one that a node has written.
+ */
+class InstalledHeadTest extends MessageFixtureTest {
+  private static final String HEAD_KEY = HistoryKeys.getHeadKey(LARGE_KEY);
+  private static final String WITNESS_KEY = HeadWitness.PREFIX + LARGE_KEY;
+
+  @BeforeEach
+  void createClusterKey() {
+    createClusterWithFormat(FormatVersion.ERASURE_LIMIT);
+  }
+
+  @Test
+  void showsALostHeadAfterAFullRestore() {
+    appendRecord(LARGE, 1, WRITE);
+    checkSuccess(runBackup());
+    checkSuccess(runRestore("restored"));
+
+    deleteKey("restored", HEAD_KEY);
+
+    checkFailure(runOnPrefix("restored", "verify"), "tenure repair board/large");
+  }
+
+  @Test
+  void storesTheWitnessesThatAnEarlierRestoreHasLeftOut() {
+    appendRecord(LARGE, 1, WRITE);
+    assertThat(run("verify").output()).contains("1 objects have no witness");
+
+    assertThat(run("repair", "--all").output()).contains("missing witnesses of 1 objects");
+
+    assertThat(run("verify").output()).doesNotContain("no witness");
+    deleteKey("test", HEAD_KEY);
+    checkFailure(run("verify"), "tenure repair board/large");
+  }
+
+  @Test
+  void storesTheWitnessThatAnInterruptedImportHasLeftOut() throws IOException {
+    appendRecord(new ObjectId("board", "b0"), 1, WRITE);
+    String file =
+        Files.writeString(
+                directory.resolve("file"), createLine("b0", "v") + createLine("large", "v"))
+            .toString();
+    checkFailure(run("import", file), "exists with other content");
+    deleteKey("test", WITNESS_KEY);
+
+    checkFailure(run("import", file), "exists with other content");
+
+    assertThat(listKeys(WITNESS_KEY)).hasSize(1);
+  }
+
+  @Test
+  void keepsTheChunksOfARecoveryThatHasLeftTheWitnessOfTheTombstone() {
+    appendValue("first");
+    String history = readHistory("test", "board/large");
+    checkSuccess(runBackup());
+    deleteObject(LARGE_KEY);
+    HeadWitness tombstoneWitness;
+    try (BucketSession session = openSession("test")) {
+      tombstoneWitness = session.readWitness(LARGE_KEY);
+    }
+    checkSuccess(runRestore("test", "board/large"));
+    deleteKey("test", WITNESS_KEY);
+    storeWitness(tombstoneWitness);
+    deleteKey("test", HEAD_KEY);
+
+    checkFailure(run("repair", "board/large"), "a recovery may have stored since");
+    checkSuccess(run("repair", "board/large", "--accept-loss"));
+
+    assertThat(readHistory("test", "board/large")).isEqualTo(history);
+  }
+
+  @Test
+  void repairsAnObjectThatWasRecoveredAfterAPurge() {
+    appendValue("first");
+    appendValue("second");
+    String history = readHistory("test", "board/large");
+    checkSuccess(runBackup());
+    purgeAndRecover();
+    deleteKey("test", HEAD_KEY);
+
+    checkSuccess(run("repair", "board/large"));
+
+    assertThat(readHistory("test", "board/large")).isEqualTo(history);
+  }
+
+  @Test
+  void bringsBackNothingThatWasPurgedAfterARecovery() {
+    appendValue("first");
+    appendValue("second");
+    checkSuccess(runBackup());
+    purgeAndRecover();
+    appendRecord(LARGE, 1, SystemKeys.putNumber(LifecycleMarks.PURGE, 1));
+    appendRecord(LARGE, 1, new Operation.SystemDelete(LifecycleMarks.PURGE));
+    appendValue("third");
+    storeCurrentWitness();
+    deleteKey("test", HEAD_KEY);
+
+    checkFailure(run("repair", "board/large"), "writes are missing between 0.0");
+  }
+
+  private void purgeAndRecover() {
+    updateHead(
+        LARGE_KEY,
+        head ->
+            head.raiseErasureLimit(new ErasureLimit(0, head.getLastPosition(), List.of()))
+                .createTombstone());
+    checkSuccess(runRestore("test", "board/large"));
+  }
+}
