@@ -9,6 +9,7 @@ import dev.tenure.cli.scan.ObjectScan;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
+import dev.tenure.core.storage.history.Head;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -97,6 +98,14 @@ final class CatalogBuilder {
     ObjectKey key = object.history().objectKey();
     Catalog.Item item = previousItems.get(key);
     if (previous != null && item != null && !policy.replacedKeys().contains(key)) {
+      Head head = object.head();
+      if (position.sequence() == 0
+          && head.creation() != null
+          && head.creation().isUnclaimedIn(head)
+          && item.position().epoch() > head.erasureLimit().deletedEpoch()) {
+        // An aborted batch has replaced a damaged object, whose copy the next one needs.
+        return;
+      }
       checkAncestry(previous, object, item.position());
     }
     catalog

@@ -2,6 +2,7 @@ package dev.tenure.cli.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.CommandEnvironment;
@@ -64,6 +65,7 @@ final class ObjectRecovery {
   private final HistoryStaging staging;
   private final BucketSession source;
   private final BucketSession target;
+  private final ObjectId id;
   private final ObjectKey key;
   private final long startNanos = CommandEnvironment.getCurrent().getMonotonicNanos();
   private final HistoryConfig config = HistoryConfig.createDefault();
@@ -72,12 +74,13 @@ final class ObjectRecovery {
   private @Nullable Head newHead;
   private Optional<WakeUpEntry> wakeUp = Optional.empty();
 
-  ObjectRecovery(StoredGeneration generation, BucketSession target, ObjectKey key) {
+  ObjectRecovery(StoredGeneration generation, BucketSession target, ObjectId id) {
     this.generation = generation;
     this.staging = new HistoryStaging(generation.getSession());
     this.source = staging.getSession();
     this.target = target;
-    this.key = key;
+    this.id = id;
+    this.key = ObjectKey.of(id);
     this.position = requireNonNull(generation.getItems().get(key)).position();
   }
 
@@ -210,7 +213,7 @@ final class ObjectRecovery {
   }
 
   private Occupant findOccupant(CreationBatch batch) {
-    return target.read(callback -> batch.findOccupant(key, callback));
+    return target.read(callback -> batch.findOccupant(key, id, callback));
   }
 
   /** A deletion would be faster, but it also erases the object's salvaged writes. */
@@ -237,7 +240,7 @@ final class ObjectRecovery {
     Head head = status.stored().head();
     if (status instanceof HeadStatus.Damaged) {
       if (new History(key, backedUp.manifest()).isKnownToContain(head.getLastPosition())) {
-        return new Vacant(target.read(callback -> installer.prepareTarget(key, callback)));
+        return new Vacant(target.read(callback -> installer.prepareTarget(key, id, callback)));
       }
       throw new BucketSession.HistoryException(
           "is damaged in the cluster, and its remaining head has writes that the backup lacks; run 'tenure repair', or delete it with --force first");

@@ -161,7 +161,7 @@ final class RecoveryBatch {
     if (item == null || item.position().sequence() == 0) {
       return false;
     }
-    var recovery = new ObjectRecovery(stored, target, ObjectKey.of(id));
+    var recovery = new ObjectRecovery(stored, target, id);
     Position position = recovery.selectPosition().orElse(null);
     if (position == null) {
       return false;

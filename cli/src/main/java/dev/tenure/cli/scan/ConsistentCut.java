@@ -383,6 +383,9 @@ public final class ConsistentCut {
               object -> {
                 if (!objects.isEmpty()) {
                   ObjectScan.checkExistence(object.head());
+                } else if (heads.isAborted(object.head())) {
+                  content.excludeFromChecks(key);
+                  return Position.START;
                 }
                 Position position = selector.apply(object);
                 heads.checkBatch(object.head(), position);

@@ -73,7 +73,7 @@ final class CutContent {
   private final Long2ObjectHashMap<Selection> selections = new Long2ObjectHashMap<>();
 
   private final Map<ObjectKey, MessageState> states = new HashMap<>();
-  private final Set<ObjectKey> failedKeys = ConcurrentHashMap.newKeySet();
+  private final Set<ObjectKey> excludedKeys = ConcurrentHashMap.newKeySet();
   private final Set<ObjectKey> erasedKeys = ConcurrentHashMap.newKeySet();
   private final LongHashSet deletedHashes = new LongHashSet();
   private final LongHashSet unchangedEmptyVersions = new LongHashSet();
@@ -99,7 +99,11 @@ final class CutContent {
 
   /** Whether the object belongs to the cut, and has not been reported as damaged. */
   boolean isCovered(ObjectKey key) {
-    return (namedKeys.isEmpty() || namedKeys.contains(key)) && !failedKeys.contains(key);
+    return (namedKeys.isEmpty() || namedKeys.contains(key)) && !excludedKeys.contains(key);
+  }
+
+  void excludeFromChecks(ObjectKey key) {
+    excludedKeys.add(key);
   }
 
   /**
@@ -109,7 +113,7 @@ final class CutContent {
     try {
       return session.readObjectOrTombstone(key, action);
     } catch (BucketSession.HistoryException e) {
-      failedKeys.add(key);
+      excludeFromChecks(key);
       throw e;
     }
   }

@@ -46,6 +46,14 @@ final class CutHeads {
     }
   }
 
+  /** Whether {@code head} is that of an aborted batch, so that its object will never run. */
+  boolean isAborted(Head head) {
+    return session
+        .<Optional<BatchRecord>>read(callback -> batches.findUncommittedBatch(head, callback))
+        .filter(batch -> batch.state() == BatchRecord.State.ABORTED)
+        .isPresent();
+  }
+
   /**
    * Throws a {@link BucketSession.HistoryException} if the batch of {@code head} is not committed,
    * or may have heads that the listing has passed and the cut has writes through {@code position}.

@@ -6,6 +6,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.Output;
 import dev.tenure.core.cluster.ClusterIdentity;
+import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.model.SystemKeys;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
@@ -134,7 +135,7 @@ public final class MessageAudit {
             cause ->
                 !latest.mayInclude(cause.getKey())
                     && !latest.isDeleting()
-                    && !explainsAbsence(object.head().claim(), cause.getKey()))
+                    && !explainsAbsence(object, cause.getKey()))
         .map(cause -> createDefect(object.head().claim(), cause.getKey(), cause.getValue()))
         .min(Comparator.comparing(Defect::isSuperseded));
   }
@@ -149,14 +150,26 @@ public final class MessageAudit {
         claim.epoch() > evidence.lastEpoch());
   }
 
-  private boolean explainsAbsence(Claim claim, MessageEvent cause) {
+  private boolean explainsAbsence(StoredObject object, MessageEvent cause) {
+    Claim claim = object.head().claim();
     if (cause.kind() == MessageEvent.Kind.SEND) {
       long epoch = cause.order().epoch();
-      return (claim.owner() != null && claim.epoch() == epoch)
+      return (claim.owner() != null && (claim.epoch() == epoch || isHeirEpoch(object, epoch)))
           || claim.losses().stream().anyMatch(loss -> loss.epoch() >= epoch);
     }
     return claim.owner() != null
         || !claim.losses().isEmpty()
         || claim.baseEpoch() >= cluster.orElseThrow().firstEpoch();
+  }
+
+  /** An heir sends before it writes a head, and possibly before it uploads a record (R22). */
+  private boolean isHeirEpoch(StoredObject object, long epoch) {
+    String key = Lease.getKey(requireNonNull(object.head().owner()));
+    return session
+        .readKey(key, stored -> Lease.decode(key, stored))
+        .map(Lease::getSuccession)
+        .filter(succession -> !succession.heirs().isEmpty())
+        .filter(succession -> Math.max(object.head().epoch() + 1, succession.epoch()) == epoch)
+        .isPresent();
   }
 }

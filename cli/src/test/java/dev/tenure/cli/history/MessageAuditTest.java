@@ -3,10 +3,19 @@ package dev.tenure.cli.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
+import dev.tenure.core.cluster.lease.Lease;
+import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.Succession;
+import dev.tenure.core.model.Verdict;
+import dev.tenure.core.object.model.OutboxEntry;
+import dev.tenure.core.port.Bucket;
 import dev.tenure.core.storage.history.HistoryKeys;
 import java.io.IOException;
+import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,6 +49,34 @@ class MessageAuditTest extends MessageFixtureTest {
     }
 
     checkFailure(run("verify"), name + ": is missing or out of date: it " + expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, 0", "201, 1"})
+  void acceptsOnlyTheUnreadSendOfAnHeir(long sendEpoch, int expectedExitCode) {
+    claimObject(SENDER, 100, new Lease.Closure(1, 1, 1, Verdict.COMPLETE));
+    try (BucketSession session = openSession("test")) {
+      IncarnationId heir = writeLog(session, ObjectKey.of(TARGET), new Position(1, 1));
+      String key = Lease.getKey(session.readHead(ObjectKey.of(SENDER)).head().owner());
+      Bucket.Found stored = session.readKey(key).orElseThrow();
+      Lease closed = Lease.decode(key, stored.body());
+      var succession =
+          new Succession(200, List.of(new Succession.Heir(heir, new UUID(1, 2), false)));
+      session.writeKey(
+          key,
+          stored.etag(),
+          closed
+              .transitionTo(closed.state(), closed.writerId(), closed.closure(), succession)
+              .encode());
+    }
+    applyMessage(
+        SENDER,
+        new OutboxEntry.Delivery(
+            1, TARGET, CLUSTER_ID, new Position(sendEpoch, 1), new byte[0], false),
+        2);
+
+    Result result = run("verify", "--allow-incomplete");
+    assertThat(result.exitCode()).as(result.errorOutput()).isEqualTo(expectedExitCode);
   }
 
   @Test

@@ -144,6 +144,11 @@ class ResumedCreationTest extends MessageFixtureTest {
         .startsWith("board/job", "board/origin", "board/sender")
         .hasSize(4);
     assertThat(run("status").output()).doesNotContain("batch");
+    checkSuccess(runBackup());
+    Result export = run("export");
+    checkSuccess(export);
+    assertThat(export.output()).contains("\"target\"").doesNotContain("\"job\"");
+    checkFailure(run("export", "board/job"), "was aborted");
 
     eraseObject(TARGET, "delete");
     assertThat(run("import", file).output()).contains("4 objects created");

@@ -123,7 +123,8 @@ class ErasureLimitTest {
             access.store,
             ClusterIdentity.decode(bucket.getBody(ClusterIdentity.KEY)),
             new OwnerResolver(access.store, 0));
-    HeadInstaller.Target target = access.read(callback -> installer.prepareTarget(KEY, callback));
+    HeadInstaller.Target target =
+        access.read(callback -> installer.prepareTarget(KEY, FIRST, callback));
     access.<StoredHead>read(callback -> installer.installFork(target, content, callback));
   }
 

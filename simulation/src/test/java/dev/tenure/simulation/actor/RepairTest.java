@@ -87,6 +87,14 @@ class RepairTest extends DamageFixture {
   }
 
   @Test
+  void startsTheSearchForAnOwnerWithTheGivenName() {
+    writeChunk("put a 1");
+    loseReleasedKeys(HEAD_KEY, HeadWitness.PREFIX);
+
+    checkRepairWithLoss("a=1 p=0");
+  }
+
+  @Test
   void keepsTheChunksAfterAGapAsSalvage() {
     writeChunk("put a 1");
     writeChunk("put b 2");

@@ -2,6 +2,7 @@ package dev.tenure.core.storage.history;
 
 import static dev.tenure.core.storage.history.HistoryResult.chain;
 
+import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
 import dev.tenure.core.model.Sha256;
@@ -84,11 +85,12 @@ public final class CreationBatch {
     return installer;
   }
 
-  /** It writes only a witness that an interrupted run has left out. */
-  public void findOccupant(ObjectKey key, Consumer<HistoryResult<Occupant>> callback) {
+  /** It writes no head. {@code id} is null for a deleted name. */
+  public void findOccupant(
+      ObjectKey key, @Nullable ObjectId id, Consumer<HistoryResult<Occupant>> callback) {
     installer
         .owners()
-        .resolveOwner(key, chain(callback, resolution -> readMark(key, resolution, callback)));
+        .resolveOwner(key, id, chain(callback, resolution -> readMark(key, resolution, callback)));
   }
 
   /** The batch is read after the head, so a head of an uncommitted one has never run. */
@@ -135,7 +137,7 @@ public final class CreationBatch {
     } else if (resolution instanceof OwnerResolver.Owned owner) {
       callback.accept(new Success<>(new Busy(owner)));
     } else {
-      installer.prepareTarget(
+      installer.prepareResolvedTarget(
           key,
           resolution,
           chain(callback, target -> callback.accept(new Success<>(new Vacant(target)))));

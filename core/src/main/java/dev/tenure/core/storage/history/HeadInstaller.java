@@ -2,6 +2,7 @@ package dev.tenure.core.storage.history;
 
 import static dev.tenure.core.storage.history.HistoryResult.chain;
 
+import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.ObjectKey;
@@ -10,6 +11,7 @@ import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a name a history that no owner has written: that of an import, a full restore, a recovery
@@ -57,13 +59,14 @@ public record HeadInstaller(HistoryStore store, ClusterIdentity cluster, OwnerRe
     }
   }
 
-  /** Fails with {@link Cause#CONFLICT} if the object has an owner or a tail. It writes nothing. */
-  public void prepareTarget(ObjectKey key, Consumer<HistoryResult<Target>> callback) {
+  /** Fails with {@link Cause#CONFLICT} if the object has an owner or a tail. It writes no head. */
+  public void prepareTarget(
+      ObjectKey key, @Nullable ObjectId id, Consumer<HistoryResult<Target>> callback) {
     owners.resolveOwner(
-        key, chain(callback, resolution -> prepareTarget(key, resolution, callback)));
+        key, id, chain(callback, resolution -> prepareResolvedTarget(key, resolution, callback)));
   }
 
-  void prepareTarget(
+  void prepareResolvedTarget(
       ObjectKey key,
       OwnerResolver.Resolution resolution,
       Consumer<HistoryResult<Target>> callback) {

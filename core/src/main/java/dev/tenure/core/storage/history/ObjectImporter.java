@@ -151,7 +151,7 @@ public final class ObjectImporter {
             callback.accept(new Success<>(false));
           }
         };
-    batch.findOccupant(name.key(), chain(callback, onOccupant));
+    batch.findOccupant(name.key(), null, chain(callback, onOccupant));
   }
 
   private void findTarget(
@@ -177,7 +177,7 @@ public final class ObjectImporter {
                 callback.accept(new Failure<>(Cause.CONFLICT, owner.reason()));
           }
         };
-    batch.findOccupant(source.key(), chain(callback, onOccupant));
+    batch.findOccupant(source.key(), source.id(), chain(callback, onOccupant));
   }
 
   private void createObject(

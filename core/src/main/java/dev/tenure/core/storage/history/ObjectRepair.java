@@ -10,6 +10,7 @@ import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.state.ObjectState;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: the event loop.
  */
 public final class ObjectRepair {
+  private static final int MAX_ATTEMPT_COUNT = 8;
+  private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   public enum Outcome {
     INTACT,
     REPAIRED,
@@ -51,6 +55,7 @@ public final class ObjectRepair {
   private final HeadInstaller installer;
   private final ObjectKey objectKey;
   private final @Nullable ObjectId id;
+  private boolean hasIntactHead;
 
   /** Without an {@code id}, it can only replace a lost tombstone. */
   public ObjectRepair(
@@ -67,13 +72,38 @@ public final class ObjectRepair {
   }
 
   public void repairObject(boolean acceptsLoss, Consumer<HistoryResult<Result>> callback) {
+    repeatOnConflict(1, acceptsLoss, callback);
+  }
+
+  /** A node that does not know of a damaged blob yet claims the head, and releases it again. */
+  private void repeatOnConflict(
+      int attemptNumber, boolean acceptsLoss, Consumer<HistoryResult<Result>> callback) {
+    runAttempt(
+        acceptsLoss,
+        result -> {
+          if (hasIntactHead
+              && attemptNumber < MAX_ATTEMPT_COUNT
+              && result instanceof Failure<Result> failure
+              && failure.cause() == HistoryResult.Cause.CONFLICT) {
+            store
+                .getScheduler()
+                .schedule(
+                    RETRY_NANOS, () -> repeatOnConflict(attemptNumber + 1, acceptsLoss, callback));
+          } else {
+            callback.accept(result);
+          }
+        });
+  }
+
+  private void runAttempt(boolean acceptsLoss, Consumer<HistoryResult<Result>> callback) {
+
     Consumer<Target> repairIfDamaged =
         target ->
             runIfDamaged(
                 target.status(), callback, () -> planRepair(target, acceptsLoss, callback));
     // The first check spares an intact object the refusal because of its owner.
     Runnable prepareTarget =
-        () -> installer.prepareTarget(objectKey, chain(callback, repairIfDamaged));
+        () -> installer.prepareTarget(objectKey, id, chain(callback, repairIfDamaged));
     installer
         .owners()
         .classifyHead(
@@ -82,7 +112,8 @@ public final class ObjectRepair {
 
   private void runIfDamaged(
       HeadStatus status, Consumer<HistoryResult<Result>> callback, Runnable next) {
-    if (status instanceof HeadStatus.Damaged) {
+    hasIntactHead = status instanceof HeadStatus.Intact;
+    if (!hasIntactHead) {
       next.run();
       return;
     }

@@ -2,6 +2,7 @@ package dev.tenure.core.storage.history;
 
 import static dev.tenure.core.storage.history.HistoryResult.chain;
 
+import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.membership.MemberKeys;
@@ -108,10 +109,42 @@ public final class OwnerResolver {
   }
 
   public void resolveOwner(ObjectKey key, Consumer<HistoryResult<Resolution>> callback) {
-    awaitLogs(
-        () ->
-            new HeadCheck(store, key)
-                .classifyHead(chain(callback, status -> checkCandidates(key, status, callback))));
+    resolveOwner(key, null, callback);
+  }
+
+  /** The nodes can search for {@code id} also if the bucket has lost that name. */
+  void resolveOwner(
+      ObjectKey key, @Nullable ObjectId id, Consumer<HistoryResult<Resolution>> callback) {
+    Consumer<HeadStatus> onStatus =
+        status -> {
+          if (id != null
+              && needsSearch(status)
+              && !isSearchPossible(status)
+              && !nodeNames.isEmpty()) {
+            storeName(key, id, status.witness(), () -> resolveOwner(key, callback));
+          } else {
+            checkCandidates(key, status, callback);
+          }
+        };
+    awaitLogs(() -> new HeadCheck(store, key).classifyHead(chain(callback, onStatus)));
+  }
+
+  /** A node gets only the key from a wake-up entry, and reads the name from the witness. */
+  private void storeName(ObjectKey key, ObjectId id, HeadWitness stored, Runnable onDone) {
+    new HeadWitness(
+            Math.max(1, stored.epoch()),
+            stored.lastPosition(),
+            stored.owner(),
+            stored.baseEpoch(),
+            stored.erasureLimit(),
+            id,
+            stored.epochs(),
+            stored.losses(),
+            stored.minRevision(),
+            stored.appliedWorkDigest(),
+            false,
+            stored.firstRevision())
+        .create(store.getBucket(), key, onDone);
   }
 
   /**
