@@ -118,11 +118,11 @@ describe.for(BALANCERS)('$program', (balancer) => {
     return { ...running, nodes, firstNode, objectUrl, listRequests };
   }
 
-  test('repeats only reads after a node fails, and logs no token', async (context) => {
+  test('repeats no request after a node fails, and logs no token', async (context) => {
     const { firstNode, objectUrl, listRequests, readLogs } = await startWithStubs(context);
     const url = `${objectUrl}?token=secret-token`;
 
-    for (const method of ['PUT', 'DELETE', 'POST', 'PATCH']) {
+    for (const method of ['PUT', 'DELETE', 'POST', 'PATCH', 'GET']) {
       firstNode.dropsNextRequest = true;
       const status = await fetch(url, { method }).then(
         (response) => response.status,
@@ -130,10 +130,8 @@ describe.for(BALANCERS)('$program', (balancer) => {
       );
       expect(status).toBeGreaterThanOrEqual(502);
     }
-    firstNode.dropsNextRequest = true;
-    expect((await fetch(url)).status).toBe(200);
 
-    expect(listRequests().sort()).toEqual(['DELETE', 'GET', 'GET', 'PATCH', 'POST', 'PUT']);
+    expect(listRequests().sort()).toEqual(['DELETE', 'GET', 'PATCH', 'POST', 'PUT']);
     expect(readLogs()).not.toContain('secret-token');
   });
 
