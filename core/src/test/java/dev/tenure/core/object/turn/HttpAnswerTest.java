@@ -13,6 +13,7 @@ import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpAnswerTest {
@@ -33,6 +34,23 @@ class HttpAnswerTest {
                 createRequest("POST", "/Aa", "n=2", 1),
                 createRequest("POST", "/Aa", "n=1", 2)))
         .allMatch(request -> answerRepeat(stored, request) instanceof InvocationResult.Failed);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/a?token=old, /a?token=new, true",
+    "/a?token=old, /a, true",
+    "/a?n=1&token=old, /a?token=new&n=1, true",
+    "/a?n=1&token=old, /a?n=2&token=old, false"
+  })
+  void ignoresTheTokenInThePathOfAScript(String firstPath, String path, boolean isRepeat) {
+    byte[] stored =
+        new HttpAnswer.Responded(Response.noContent())
+            .encode(createRequest("script POST", firstPath, "", 1));
+
+    InvocationResult result = answerRepeat(stored, createRequest("script POST", path, "", 1));
+
+    assertThat(result instanceof InvocationResult.Answered).isEqualTo(isRepeat);
   }
 
   @Test
