@@ -3,6 +3,7 @@ import { getCurrentSection, runGatedIo } from '../input-gate.js';
 import type { BufferedRequest, BufferedResponse, ObjectAddress } from '../protocol.js';
 import { registerHostClass } from '../storage/cloneable.js';
 import { bufferRequest, createResponse, Request } from '../web/http.js';
+import { CallSequence } from './call-order.js';
 import { DurableObjectId } from './object-id.js';
 import { decodeRpcResponse, encodeRpcRequest } from './rpc.js';
 
@@ -13,6 +14,7 @@ export type Invoker = (
 
 /** Any member other than `id`, `name` and `fetch` is an RPC. Requests leave in the order of the calls. */
 function createStub(id: DurableObjectId, invoke: Invoker): object {
+  const calls = new CallSequence();
   let lastRequest: Promise<unknown> = Promise.resolve();
   const sendRequest = async (buildRequest: () => BufferedRequest | Promise<BufferedRequest>) => {
     const buffering = Promise.allSettled([callAsPromise(buildRequest), lastRequest]);
@@ -24,7 +26,8 @@ function createStub(id: DurableObjectId, invoke: Invoker): object {
     const owner = getCurrentSection()?.gate.owner;
     return runGatedIo(async () => {
       await owner?.waitForOutputGate();
-      return invoke(DurableObjectId.getAddress(id), request.value);
+      const target = DurableObjectId.getAddress(id);
+      return calls.sendCall(request.value, (ordered) => invoke(target, ordered));
     });
   };
   const callMember = (member: string, parameters: unknown[] | null) =>
