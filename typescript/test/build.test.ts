@@ -117,7 +117,52 @@ test('publishes no hidden file or dependency of the asset directory', () => {
   expect(published).toEqual(['.well-known/a', 'index.html']);
 });
 
+test('publishes no file that .assetsignore excludes, and no settings of Wrangler', () => {
+  const names = [
+    '_headers',
+    '_worker.js/a.js',
+    'a/b.map',
+    'a/_headers',
+    'kept.map',
+    'a/tmp',
+    'tmp/a',
+  ];
+  const files = Object.fromEntries(names.map((name) => [`site/${name}`, '']));
+  const rules = '\ufeff_worker.js\r\n# Maps\r\n*.map\r\n!kept.map\r\ntmp/\r\n';
+
+  const { outputDirectory, stderr } = buildProject(
+    { assets: { directory: 'site' } },
+    { ...files, 'site/.assetsignore': rules },
+  );
+
+  const published = names.filter((name) => existsSync(join(outputDirectory, 'public', name)));
+  expect(published).toEqual(['a/_headers', 'kept.map', 'a/tmp']);
+  expect(stderr).toContain('does not support site/_headers');
+});
+
 test.each([
+  { base: 'TenureObject', hasEntry: true, directFetch: undefined, isFetchStubOnly: true },
+  { base: 'TenureObject', hasEntry: true, directFetch: true, isFetchStubOnly: undefined },
+  { base: 'TenureObject', hasEntry: false, directFetch: undefined, isFetchStubOnly: undefined },
+  { base: 'DurableObject', hasEntry: true, directFetch: undefined, isFetchStubOnly: undefined },
+])('decides who reaches fetch: %j', ({ base, hasEntry, directFetch, isFetchStubOnly }) => {
+  const main = `import { TenureObject } from 'tenure:objects';
+    import { DurableObject } from 'cloudflare:workers';
+    export class ChatRoom extends ${base} {} ${hasEntry ? 'export default {};' : ''}`;
+  const classes = { ChatRoom: { access: 'rule', direct_fetch: directFetch } };
+
+  const { readManifest } = buildProject(
+    { ...bindClasses('ChatRoom'), minify: true, tenure: { classes } },
+    { 'main.ts': main },
+  );
+
+  expect(readManifest()).toHaveProperty('types', [
+    { type: 'chat-room', access: 'rule', isFetchStubOnly },
+  ]);
+});
+
+test.each([
+  ["_worker.js may be the server's code", { assets: { directory: '.' } }, { '_worker.js': '' }],
   ['main.ts does not export the class Missing', bindClasses('Missing'), {}],
   [
     'the type "chat-room" of Chat_Room is also that of ChatRoom',

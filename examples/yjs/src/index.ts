@@ -38,6 +38,11 @@ export class YjsDocument extends DurableObject {
     });
   }
 
+  /** Replace this with a check of your users. */
+  static authorize(_request: unknown, env: Record<string, string>): { name: string } | null {
+    return env['tenure.allow-anonymous'] === 'true' ? { name: 'anonymous' } : null;
+  }
+
   /** Without an upgrade, it answers with the document as one update. */
   override fetch(request: Request): Response | Promise<Response> {
     if (request.headers.get('upgrade')?.toLowerCase() !== 'websocket') {

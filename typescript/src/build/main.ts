@@ -1,13 +1,18 @@
 /** Builds a Wrangler project into the directory that a node runs. */
-import { cpSync, mkdirSync, realpathSync, writeFileSync } from 'node:fs';
-import { basename, join, resolve } from 'node:path';
+import { mkdirSync, realpathSync, writeFileSync } from 'node:fs';
+import { join, resolve } from 'node:path';
+import { copyAssets } from './assets.js';
 import { bundleWorker } from './bundle.js';
 import { readProject } from './project.js';
 
 const PROTOCOL_VERSION = 1;
 
+function printWarning(text: string): void {
+  console.error(`warning: ${text}`);
+}
+
 async function buildProject(projectDirectory: string, outputDirectory: string): Promise<void> {
-  const project = readProject(projectDirectory, (text) => console.error(`warning: ${text}`));
+  const project = readProject(projectDirectory, printWarning);
   mkdirSync(outputDirectory, { recursive: true });
   const { exportNames, code } = await bundleWorker(project, outputDirectory);
   for (const className of Object.values(project.configuration.classNamesByType)) {
@@ -16,20 +21,19 @@ async function buildProject(projectDirectory: string, outputDirectory: string): 
     }
   }
   if (project.assetDirectory !== undefined) {
-    cpSync(project.assetDirectory, join(outputDirectory, 'public'), {
-      recursive: true,
-      dereference: true,
-      // The directory may be the project itself, with its secrets and dependencies.
-      filter: (path) =>
-        path === project.assetDirectory ||
-        !/^(\.(?!well-known$)|node_modules$)/.test(basename(path)),
-    });
+    copyAssets(project.assetDirectory, join(outputDirectory, 'public'), printWarning);
   }
   const hasEntry = exportNames.includes('default');
+  // Then a class may have its access only for tenure.v1, while its fetch() trusts the entry.
+  const isDirectByDefault = !(hasEntry && code.includes('TenureObject'));
   const manifest = {
     protocol: PROTOCOL_VERSION,
     hasEntry,
-    types: project.types,
+    types: project.types.map(({ type, access, directFetch = isDirectByDefault }) => ({
+      type,
+      access,
+      ...(access !== 'none' && !directFetch && { isFetchStubOnly: true }),
+    })),
     // These handlers cost records. A class that lacks one ignores its event.
     handlesRestore: code.includes('onRestore'),
     tracksConnections: code.includes('onConnectionLost'),

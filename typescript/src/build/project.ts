@@ -18,7 +18,7 @@ export interface Project {
   readonly assetDirectory: string | undefined;
   readonly settings: WranglerSettings;
   readonly configuration: ApplicationConfiguration;
-  readonly types: readonly { type: string; access: string }[];
+  readonly types: readonly { type: string; access: string; directFetch: boolean | undefined }[];
 }
 
 /** `ChatRoom`, `HTTPRoom` and `Chat_Room` become `chat-room`, `http-room` and `chat-room`. */
@@ -110,6 +110,7 @@ export function readProject(directory: string, printWarning: (text: string) => v
     types: [...typesByClassName].map(([className, type]) => ({
       type,
       access: settings.tenure.classes[className]?.access ?? 'none',
+      directFetch: settings.tenure.classes[className]?.direct_fetch,
     })),
   };
 }

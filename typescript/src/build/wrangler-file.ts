@@ -65,6 +65,7 @@ const schema = z.object({
         z.strictObject({
           type: z.string().regex(TYPE_PATTERN).optional(),
           access: z.enum(['none', 'public', 'rule']).optional(),
+          direct_fetch: z.boolean().optional(),
         }),
       ),
     })

@@ -181,6 +181,10 @@ export class Guarded extends Counter {
   }
 }
 
+export class Framed extends Guarded {}
+
+export class Hidden extends Counter {}
+
 export default {
   async fetch(request, env) {
     const [, route = '', name = ''] = new URL(request.url).pathname.split('/');

@@ -204,6 +204,14 @@ final class HttpExchange {
 
   private void authorize(
       ObjectRequest objectRequest, boolean isWebSocket, Consumer<Principal> onAdmitted) {
+    if (context.script != null && context.script.isFetchStubOnly(objectRequest.objectId().type())) {
+      sendProblem(
+          HostError.of(
+              ErrorCode.FORBIDDEN,
+              "this path serves only tenure.v1; reach the object's fetch through the entry,"
+                  + " or set tenure.classes.CLASS.direct_fetch"));
+      return;
+    }
     context.authorizer.authorize(
         objectRequest,
         "",

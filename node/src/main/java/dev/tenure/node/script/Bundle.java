@@ -6,9 +6,11 @@ import dev.tenure.core.model.Sha256;
 import dev.tenure.core.object.model.TypeOptions;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -29,9 +31,17 @@ public record Bundle(Code base, @Nullable Code candidate, int candidatePercent) 
 
   private static final int PROTOCOL_VERSION = 1;
 
-  /** The files that a worker needs. */
+  /**
+   * The files that a worker needs.
+   *
+   * @param stubOnlyTypes the types whose {@code fetch} no client reaches, whatever their access
+   */
   public record Code(
-      String digest, SortedMap<String, byte[]> files, Types types, boolean hasEntry) {}
+      String digest,
+      SortedMap<String, byte[]> files,
+      Types types,
+      boolean hasEntry,
+      Set<String> stubOnlyTypes) {}
 
   /**
    * What only a restart can change.
@@ -96,8 +106,13 @@ public record Bundle(Code base, @Nullable Code candidate, int candidatePercent) 
               .formatted(version, PROTOCOL_VERSION));
     }
     var accessByType = new TreeMap<String, String>();
+    var stubOnlyTypes = new HashSet<String>();
     for (JsonNode type : manifest.path("types")) {
-      accessByType.put(type.path("type").asString(""), type.path("access").asString(""));
+      String name = type.path("type").asString("");
+      accessByType.put(name, type.path("access").asString(""));
+      if (type.path("isFetchStubOnly").booleanValue(false)) {
+        stubOnlyTypes.add(name);
+      }
     }
     var content = new ByteWriter();
     files.forEach((name, bytes) -> content.writeString(name).writeBytes(bytes));
@@ -111,6 +126,7 @@ public record Bundle(Code base, @Nullable Code candidate, int candidatePercent) 
         digest,
         files,
         new Types(accessByType, options),
-        manifest.path("hasEntry").booleanValue(false));
+        manifest.path("hasEntry").booleanValue(false),
+        stubOnlyTypes);
   }
 }

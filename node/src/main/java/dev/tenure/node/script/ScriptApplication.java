@@ -128,6 +128,12 @@ public final class ScriptApplication {
     return getDeployment().bundle().base().hasEntry();
   }
 
+  /** Returns whether the {@code fetch} of {@code type} may rely on the checks of the entry. */
+  public boolean isFetchStubOnly(String type) {
+    return getDeployment().bundle().listVersions().stream()
+        .anyMatch(code -> code.stubOnlyTypes().contains(type));
+  }
+
   /** Lets stubs reach objects. There is one router for each shard. */
   public void setRouters(List<Router> shardRouters) {
     routers = shardRouters;
@@ -186,11 +192,11 @@ public final class ScriptApplication {
         .toList();
   }
 
-  private @Nullable AccessRule createAccessRule(String access) {
+  private AccessRule createAccessRule(String access) {
     return switch (access) {
       case "public" -> new AccessRule.Public();
       case "rule" -> new ScriptAccessRule(this::selectEntryWorker);
-      default -> null;
+      default -> new AccessRule.Internal();
     };
   }
 

@@ -80,14 +80,6 @@ public record ScriptRequest(
         lastPosition);
   }
 
-  @Nullable String findHeader(String name) {
-    return headers.stream()
-        .filter(header -> header.getKey().equalsIgnoreCase(name))
-        .map(Map.Entry::getValue)
-        .findFirst()
-        .orElse(null);
-  }
-
   /** Writes the property {@code request}. */
   void writeTo(FrameWriter frame) {
     JsonGenerator json = frame.getJson().writeObjectPropertyStart("request");

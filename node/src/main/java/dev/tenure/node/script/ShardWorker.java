@@ -402,30 +402,26 @@ final class ShardWorker implements ScriptHost {
           }
         };
     ObjectId objectId;
-    String key = request.findHeader("idempotency-key");
     try {
       objectId = ScriptResponse.readObjectId(target);
-      checkLimits(request, key);
+      checkLimits(request);
     } catch (RuntimeException e) {
       var error = HostError.of(ErrorCode.BAD_REQUEST, String.valueOf(e.getMessage()));
       answer.accept(ScriptResponse.fromError(error));
       return;
     }
+    // The caller's user is unknown, so a forwarded Idempotency-Key could select another's answer.
     invoker.invokeObject(
         objectId,
-        request.createInvocation(Principal.ANONYMOUS, key, null),
+        request.createInvocation(Principal.ANONYMOUS, null, null),
         outcome -> scheduler.execute(() -> answer.accept(convertOutcome(outcome))));
   }
 
-  private static void checkLimits(ScriptRequest request, @Nullable String key) {
+  private static void checkLimits(ScriptRequest request) {
     if (request.body().length > Limits.MAX_MESSAGE_BYTES) {
       throw new IllegalArgumentException(
           "the body has %d bytes; the limit is %d"
               .formatted(request.body().length, Limits.MAX_MESSAGE_BYTES));
-    } else if (key != null && (key.isEmpty() || key.length() > Limits.MAX_IDEMPOTENCY_KEY_BYTES)) {
-      throw new IllegalArgumentException(
-          "Idempotency-Key must have 1 to %d bytes, got %d"
-              .formatted(Limits.MAX_IDEMPOTENCY_KEY_BYTES, key.length()));
     }
   }
 

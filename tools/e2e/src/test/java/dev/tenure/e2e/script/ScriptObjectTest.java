@@ -89,13 +89,35 @@ class ScriptObjectTest {
   @CsvSource({"x-other, immediate", "x-delay, delayed"})
   void appliesAnIdempotencyKeyOnceThroughAnyNode(String header, String name) {
     for (URI url : cluster.getNodeUrls()) {
-      for (String path : List.of("/fetch/" + name, "/objects/counter/" + name)) {
-        String expected = path.startsWith("/fetch") ? "1" : "2";
-        assertThat(post(url, path, "increment", "Idempotency-Key", path, header, "20").body())
-            .isEqualTo(expected);
-      }
+      String path = "/objects/counter/" + name;
+      assertThat(post(url, path, "increment", "Idempotency-Key", "key", header, "20").body())
+          .isEqualTo("1");
     }
-    assertThat(runCommand(name, "read")).isEqualTo("2");
+    assertThat(runCommand(name, "read")).isEqualTo("1");
+  }
+
+  @Test
+  void givesNoStoredAnswerToACallerOfTheEntry() {
+    URI url = cluster.getNodeUrls().getFirst();
+    for (String expected : List.of("1", "2")) {
+      assertThat(post(url, "/fetch/users", "increment", "Idempotency-Key", "key").body())
+          .isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void opensNeitherAClassWithoutAccessNorAFetchBehindTheEntry() {
+    URI url = cluster.getNodeUrls().getFirst();
+    for (String type : List.of("hidden", "framed")) {
+      String path = "/objects/%s/a?token=secret".formatted(type);
+      assertThat(post(url, path, "increment").statusCode()).isEqualTo(403);
+      assertThatThrownBy(() -> new PlainSocket(url, path).close()).hasStackTraceContaining("403");
+    }
+    try (ObjectConnection admitted = client.connect(new ObjectId("framed", "a"));
+        ObjectConnection refused = client.connect(new ObjectId("hidden", "a"))) {
+      assertThat(admitted.query(new byte[0]).join().getText()).isEqualTo("editor 0");
+      assertFailsWith(send(refused, "increment"), "forbidden");
+    }
   }
 
   @Test
