@@ -37,6 +37,7 @@ function formatConfiguration(settings: WranglerSettings): string {
       services = [
         (name = "main", worker = (
           compatibilityDate = "${settings.compatibility_date ?? ''}",
+          compatibilityFlags = ${JSON.stringify(settings.compatibility_flags)},
           modules = [(name = "main", esModule = embed "main.js")],
           bindings = [${bindings.join()}],
           durableObjectNamespaces = [${namespaces.join()}],
@@ -55,7 +56,11 @@ function createForwarder(target: NetConnectOpts): Server {
 }
 
 /** Runs a project on Cloudflare's runtime. Every outbound request goes to `originPort`. */
-export async function startWorkerd(projectDirectory: string, originPort: number) {
+export async function startWorkerd(
+  projectDirectory: string,
+  originPort: number,
+  alias: Record<string, string> = {},
+) {
   const directory = mkdtempSync(join(tmpdir(), 'tenure-workerd-'));
   const { settings } = readWranglerFile(projectDirectory);
   buildSync({
@@ -63,7 +68,9 @@ export async function startWorkerd(projectDirectory: string, originPort: number)
     outfile: join(directory, 'main.js'),
     bundle: true,
     format: 'esm',
-    external: ['cloudflare:workers'],
+    external: ['cloudflare:workers', 'node:*'],
+    alias,
+    target: 'es2024',
   });
   writeFileSync(join(directory, 'config.capnp'), formatConfiguration(settings));
   mkdirSync(join(directory, 'storage'));

@@ -65,6 +65,10 @@ export class PageFile {
     return Buffer.compare(counter, viewField(header, APPLICATION_ID_OFFSET)) === 0;
   }
 
+  listPages(): readonly (Uint8Array | undefined)[] {
+    return this.#pages;
+  }
+
   /** Takes ownership of `page`. */
   loadPage(key: string, page: Uint8Array): void {
     this.#pages[Number.parseInt(key.slice(PAGE_KEY_PREFIX.length), 16)] = page;

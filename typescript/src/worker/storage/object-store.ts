@@ -169,6 +169,11 @@ export class ObjectStore {
     }
   }
 
+  /** For tests, which compare them with the node's. */
+  listPages(): ReturnType<PageFile['listPages']> {
+    return this.#file.listPages();
+  }
+
   getDatabaseBytes(): number {
     this.#owner.prepareRead();
     return this.#getDatabase().getByteCount();
