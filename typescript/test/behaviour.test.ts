@@ -83,6 +83,7 @@ const SCENARIO_RESULTS: Record<string, unknown> = {
       containing('SQLITE_AUTH'),
       containing('VACUUM'),
       containing('sqlite_dbpage'),
+      containing('SQLITE_AUTH'),
     ],
     rows: [{ id: 1 }],
   },
@@ -105,6 +106,21 @@ const SCENARIO_RESULTS: Record<string, unknown> = {
   switchForeignKeys: [1, 1, 0, 1, 0, 1],
   quoteStrings: { value: 'text' },
   dropLargeTable: '[[1,"ok"]]',
+  limitChangedRows: {
+    deleted: [{ id: 2 }],
+    rows: [
+      [4, 'where'],
+      [3, '; limit'],
+      [1, 'where'],
+    ],
+  },
+  passTextHeaders: [...Array<string>(3).fill('Zoë 小林'), 'application/json', true],
+  omitEmptyBody: [204, 304],
+  decodeStubResponse: Array(3).fill('content'),
+  abortStubFetch: [containing('TimeoutError'), containing('AbortError')],
+  disposeResult: { key: 1 },
+  setAlarmOfField: 'fired',
+  setEventTimeout: [null, 500],
   resolveIds: {
     counts: Array(8).fill(2),
     areHexadecimal: true,
@@ -223,6 +239,27 @@ describe.each([
     expect(response.headers.get('x-echo')).toBe('value');
     expect(response.headers.getSetCookie()).toEqual(['a=1', 'b=2']);
     expect(Buffer.from(await response.arrayBuffer()).equals(body)).toBe(true);
+  });
+
+  test('sends a header as UTF-8, and passes a path with a malformed escape', async () => {
+    const encoded = Buffer.from('Zoë 小林').toString('latin1');
+
+    const response = await fetch(`${server.url}/targets/text/%ff%`, {
+      headers: { 'x-echo': encoded },
+    });
+
+    expect(response.headers.get('x-echo')).toBe(encoded);
+  });
+
+  test.each(['gzip', 'br', 'manual'])('applies the content encoding %s once', async (name) => {
+    const init = { headers: { 'accept-encoding': 'gzip, br' } };
+
+    const response = await fetch(`${server.url}/targets/encoded?encoding=${name}`, init);
+
+    expect([response.headers.has('content-encoding'), await response.text()]).toEqual([
+      true,
+      'content',
+    ]);
   });
 
   test('answers an exception of the entry with 500', async () => {

@@ -77,10 +77,13 @@ function createEarlierFile(sql: string): NodeCopy {
 
 test('deep recursion fails between statements, and keeps the earlier ones', () => {
   const notes = createNotes();
+  // Parsing it makes SQLite's frames the deepest.
+  const nestedJson = '['.repeat(100) + ']'.repeat(100);
   let rowCount = 500;
   const insertRecursively = (): never => {
-    notes.query('INSERT INTO notes VALUES (?, 0)', 0, crypto.randomUUID());
-    rowCount++;
+    const ids = [crypto.randomUUID(), crypto.randomUUID()];
+    notes.query('INSERT INTO notes VALUES (?, 0), (?, json_valid(?))', 0, ...ids, nestedJson);
+    rowCount += ids.length;
     return insertRecursively();
   };
 

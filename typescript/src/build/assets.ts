@@ -23,7 +23,7 @@ export function copyAssets(source: string, target: string, warn: (text: string) 
   for (const name of SETTING_FILE_NAMES.filter((name) => existsSync(join(source, name)))) {
     warn(`Tenure does not support ${join(source, name)}, and ignores it`);
   }
-  const rules = ignore().add(SETTING_FILE_NAMES.map((name) => `/${name}`));
+  const rules = ignore.default().add(SETTING_FILE_NAMES.map((name) => `/${name}`));
   if (hasIgnoreFile) {
     rules.add(readTextFile(ignorePath));
   }

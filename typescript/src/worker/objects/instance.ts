@@ -18,6 +18,7 @@ import type {
   WireSocket,
 } from '../protocol.js';
 import type { ObjectStore } from '../storage/object-store.js';
+import { CallAdmission } from '../stubs/call-order.js';
 import { DurableObjectId } from '../stubs/object-id.js';
 import { serveRpc } from '../stubs/rpc.js';
 import { bufferResponse, createRequest } from '../web/http.js';
@@ -56,6 +57,7 @@ export class Instance implements InstanceParts {
   #object: object = {};
   readonly #principalNamesBySocket = new Map<number, string>();
   readonly #closeFrames = new Map<number, CloseFrame>();
+  readonly #calls = new CallAdmission();
   #lastAlarm: Promise<unknown> = Promise.resolve();
 
   constructor(options: InstanceOptions) {
@@ -73,7 +75,8 @@ export class Instance implements InstanceParts {
       this.#notifyHandler(name, ...parameters),
     );
     activation.sockets.forEach((socket) => this.#restoreSocket(socket, blob));
-    const hasAlarmHandler = 'alarm' in (objectClass.prototype as object);
+    // The handler may be a field, which a running constructor has yet to set.
+    const hasAlarmHandler = () => !(this.#object instanceof objectClass) || 'alarm' in this.#object;
     this.#state = new DurableObjectState(this, { hasAlarmHandler, isAlarmDeletedWithAll });
     this.gate.enqueueEvent(() => {
       try {
@@ -146,7 +149,8 @@ export class Instance implements InstanceParts {
   #handleEvent(id: number, event: AsynchronousEvent, blob: FrameBlob): void {
     switch (event.kind) {
       case 'request': {
-        this.#answerEvent(id, this.#serveRequest(blob.copyBody(event.request)));
+        const serve = (request: BufferedRequest) => this.#serveRequest(request);
+        this.#answerEvent(id, this.#calls.serveInOrder(blob.copyBody(event.request), serve));
         return;
       }
       case 'alarm': {

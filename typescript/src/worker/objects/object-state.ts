@@ -26,6 +26,7 @@ export class DurableObjectState {
   readonly storage: DurableObjectStorage;
   readonly props = {};
   readonly #parts: InstanceParts;
+  #eventTimeoutMillis: number | null = null;
 
   constructor(parts: InstanceParts, options: StorageOptions) {
     this.#parts = parts;
@@ -77,6 +78,15 @@ export class DurableObjectState {
     return bytes
       ? new WebSocketRequestResponsePair(...(decodeValue(bytes) as [string, string]))
       : null;
+  }
+
+  /** Has no effect: only `--handler-timeout` limits a handler. */
+  setHibernatableWebSocketEventTimeout(timeoutMillis = 0): void {
+    this.#eventTimeoutMillis = timeoutMillis || null;
+  }
+
+  getHibernatableWebSocketEventTimeout(): number | null {
+    return this.#eventTimeoutMillis;
   }
 
   getWebSocketAutoResponseTimestamp(webSocket: unknown): Date | null {

@@ -60,6 +60,7 @@ function isAllowed(action: number, subject: number, argument: number, schema: nu
   }
   if (action === capi.SQLITE_CREATE_VTABLE) {
     (effects ??= {}).createsVirtualTable = true;
+    return readCString(argument).toLowerCase() !== 'sqlite_dbpage';
   }
   if (TABLE_ACTIONS.has(action) && readCString(subject) === 'sqlite_dbpage') {
     return false;

@@ -15,8 +15,12 @@ const SETTINGS = `
   PRAGMA synchronous = OFF; PRAGMA temp_store = MEMORY; PRAGMA cache_size = 64;
   PRAGMA cache_spill = OFF; PRAGMA secure_delete = ON; PRAGMA foreign_keys = ON`;
 
-/** As on workerd, double quotes can enclose a string. */
-const ENABLED_OPTIONS = [capi.SQLITE_DBCONFIG_DQS_DML, capi.SQLITE_DBCONFIG_DQS_DDL];
+/** As on workerd, double quotes can enclose a string, and no statement can damage the file. */
+const ENABLED_OPTIONS = [
+  capi.SQLITE_DBCONFIG_DQS_DML,
+  capi.SQLITE_DBCONFIG_DQS_DDL,
+  capi.SQLITE_DBCONFIG_DEFENSIVE,
+];
 
 /** An SQLite connection with its prepared statements. Its methods must run in `runInSqlite`. */
 export class Connection {

@@ -2,10 +2,11 @@ import { checkStackSpace } from '../stack-guard.js';
 import { takeEffects } from './authorizer.js';
 import type { Connection } from './connection.js';
 import { enableSecureDeletion } from './full-text.js';
+import { prepareWithLimitClause } from './limit-clause.js';
 import { isDamageError, openConnection } from './open-connection.js';
 import { PAGE_BYTES, type PageFile } from './page-file.js';
 import { functions, getEpoch, runInSqlite, SqlError } from './sqlite.js';
-import { convertBinding, Statement, type Binding, type QueryResult } from './statement.js';
+import { convertBinding, type Binding, type QueryResult } from './statement.js';
 
 /** The pragmas whose values last as long as a connection. */
 const SETTING_NAMES = new Set(
@@ -227,7 +228,7 @@ export class Database {
       const cached = connection.findStatement(text);
       const [statement, remainder] = cached
         ? [cached, '']
-        : Statement.prepare(connection.pointer, text);
+        : prepareWithLimitClause(connection.pointer, text);
       if (statement === undefined) {
         break;
       }

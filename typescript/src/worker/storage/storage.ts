@@ -6,7 +6,7 @@ import type { ObjectStore } from './object-store.js';
 import { compareKeys } from './sorted-entries.js';
 
 export interface StorageOptions {
-  readonly hasAlarmHandler: boolean;
+  readonly hasAlarmHandler: () => boolean;
   readonly isAlarmDeletedWithAll: boolean;
 }
 
@@ -81,7 +81,7 @@ class AsyncStorage {
       if (!(timeMillis > 0 && Number.isSafeInteger(timeMillis))) {
         throw new TypeError(`setAlarm() needs a time after 1970, but got ${String(time)}`);
       }
-      if (!this.#options.hasAlarmHandler) {
+      if (!this.#options.hasAlarmHandler()) {
         throw new TypeError('setAlarm() needs a class with an alarm() handler');
       }
       this.#store.setAlarm(Math.max(timeMillis, Date.now()));

@@ -12,6 +12,7 @@ const UTF8_FORMAT = 1;
 const V8_FORMAT = 2;
 const V8_PREFIX = Buffer.of(...HEADER, V8_FORMAT);
 const PREFIX_BYTES = HEADER.length + 1;
+const V8_VERSION_INDEX = PREFIX_BYTES + 1;
 
 class ValueSerializer extends DefaultSerializer {
   // Node calls this hook with and without `new`, which a method does not allow.
@@ -64,7 +65,12 @@ export function encodeValue(
   serializer.writeRawBytes(V8_PREFIX);
   serializer.writeHeader();
   serializer.writeValue(value);
-  return serializer.releaseBuffer();
+  const bytes = serializer.releaseBuffer();
+  // Version 16 differs only in lengths of over 4 GiB, and a node with an older Node.js refuses it.
+  if (bytes[V8_VERSION_INDEX] === 16) {
+    bytes[V8_VERSION_INDEX] = 15;
+  }
+  return bytes;
 }
 
 /** The result shares no memory with `bytes` or any other value. */

@@ -12,11 +12,25 @@ export type Invoker = (
   request: BufferedRequest,
 ) => Promise<BufferedResponse>;
 
+/** The call itself goes on. */
+function stopWaitingOnAbort<Value>(outcome: Promise<Value>, signal: AbortSignal): Promise<Value> {
+  return new Promise((resolve, reject) => {
+    const rejectWithReason = () => reject(signal.reason as Error);
+    signal.addEventListener('abort', rejectWithReason);
+    void outcome
+      .then(resolve, reject)
+      .then(() => signal.removeEventListener('abort', rejectWithReason));
+  });
+}
+
 /** Any member other than `id`, `name` and `fetch` is an RPC. Requests leave in the order of the calls. */
 function createStub(id: DurableObjectId, invoke: Invoker): object {
   const calls = new CallSequence();
   let lastRequest: Promise<unknown> = Promise.resolve();
-  const sendRequest = async (buildRequest: () => BufferedRequest | Promise<BufferedRequest>) => {
+  const sendRequest = async (
+    buildRequest: () => BufferedRequest | Promise<BufferedRequest>,
+    signal?: AbortSignal | null,
+  ) => {
     const buffering = Promise.allSettled([callAsPromise(buildRequest), lastRequest]);
     lastRequest = buffering.then(() => undefined);
     const [request] = await buffering;
@@ -27,13 +41,18 @@ function createStub(id: DurableObjectId, invoke: Invoker): object {
     return runGatedIo(async () => {
       await owner?.waitForOutputGate();
       const target = DurableObjectId.getAddress(id);
-      return calls.sendCall(request.value, (ordered) => invoke(target, ordered));
+      signal?.throwIfAborted();
+      const outcome = calls.sendCall(request.value, (ordered) => invoke(target, ordered));
+      return signal ? stopWaitingOnAbort(outcome, signal) : outcome;
     });
   };
   const callMember = (member: string, parameters: unknown[] | null) =>
     sendRequest(() => encodeRpcRequest(member, parameters)).then(decodeRpcResponse);
   const fetch = (input: RequestInfo | URL, init?: RequestInit) =>
-    sendRequest(() => bufferRequest(new Request(input, init))).then(createResponse);
+    sendRequest(
+      () => bufferRequest(new Request(input, init)),
+      init?.signal ?? (input instanceof Request ? input.signal : undefined),
+    ).then(createResponse);
 
   return new Proxy(
     { id, name: id.name, fetch },

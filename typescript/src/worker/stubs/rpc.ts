@@ -10,6 +10,7 @@ type Outcome = { value: unknown } | { error: unknown; properties: object };
 const RESERVED_NAMES = new Set(
   `alarm connect constructor dup fetch webSocketClose webSocketError webSocketMessage`.split(' '),
 );
+const DISPOSER = { value: () => undefined, writable: true, configurable: true };
 
 function encodeRpcValue(subject: string, value: unknown, maxBytes: number): Uint8Array {
   const bytes = encodeValue(value, { areInstancesAllowed: false });
@@ -25,6 +26,10 @@ export function encodeRpcRequest(member: string, parameters: unknown[] | null): 
 export function decodeRpcResponse({ body }: BufferedResponse): unknown {
   const outcome = decodeValue(body) as Outcome;
   if ('value' in outcome) {
+    // Cloudflare's programs declare a result with `using`, which would release the stubs in it.
+    if (typeof outcome.value === 'object' && outcome.value !== null) {
+      Object.defineProperty(outcome.value, Symbol.dispose, DISPOSER);
+    }
     return outcome.value;
   }
   const { error, properties } = outcome;

@@ -8,6 +8,7 @@ import 'core-js/modules/es.promise.with-resolvers.js';
 import 'core-js/es/set/index.js';
 import { runComputation } from '../input-gate.js';
 import { fetch } from './fetch.js';
+import { installHeaders } from './headers.js';
 import { Request, Response } from './http.js';
 import { gatePromises } from './promise.js';
 import { clearTimer, scheduler, setInterval, setTimeout } from './timers.js';
@@ -35,6 +36,7 @@ export function installGlobals(): void {
   Buffer.poolSize = 0;
   gatePromises();
   gateCryptography();
+  installHeaders();
   const globals = {
     self: globalThis,
     fetch,

@@ -1,6 +1,9 @@
 /** Cloudflare's extensions of `Request` and `Response`, and their conversion to and from messages. */
+import { viewBytes } from '../conversions.js';
 import { checkSize, MAX_PAYLOAD_BYTES, MAX_RESPONSE_BYTES } from '../limits.js';
 import type { BufferedRequest, BufferedResponse } from '../protocol.js';
+import { findCodec } from './content-encoding.js';
+import { createHeadersFromEncoded, encodeHeaders, listEncodedHeaders } from './headers.js';
 import { getSocketState, SocketState, type WebSocket } from './web-socket.js';
 
 const SWITCHING_PROTOCOLS = 101;
@@ -15,11 +18,19 @@ function isInstance(checkedClass: object, value: unknown): boolean {
   return Object.prototype.isPrototypeOf.call(prototype, value as object);
 }
 
+/** `init` may also be a request or a response, whose headers are encoded already. */
+function encodeInit<Init extends { headers?: HeadersInit }>(
+  init: Init | undefined,
+): Init | undefined {
+  const headers = encodeHeaders(init?.headers);
+  return init && headers !== init.headers ? { ...init, headers } : init;
+}
+
 export class Request extends NativeRequest {
   constructor(input: RequestInfo | URL, init?: RequestInit) {
     // Node demands this option with a stream.
     const needsDuplex = init?.body instanceof ReadableStream && !(init instanceof NativeRequest);
-    super(input, needsDuplex ? ({ ...init, duplex: 'half' } as RequestInit) : init);
+    super(input, encodeInit(needsDuplex ? ({ ...init, duplex: 'half' } as RequestInit) : init));
   }
 
   /** `clone()` returns an instance of Node's class. */
@@ -28,16 +39,31 @@ export class Request extends NativeRequest {
   }
 }
 
+interface ExtendedResponseInit extends ResponseInit {
+  webSocket?: WebSocket | null;
+  encodeBody?: 'automatic' | 'manual';
+}
+
+/** The responses whose bodies the application has encoded itself. */
+const encodedResponses = new WeakSet<object>();
+
 export class Response extends NativeResponse {
   readonly webSocket: WebSocket | null;
 
-  constructor(body?: BodyInit | null, init?: ResponseInit & { webSocket?: WebSocket | null }) {
+  constructor(body?: BodyInit | null, init?: ExtendedResponseInit) {
     const webSocket = init?.webSocket ?? null;
     if (webSocket !== null && init?.status !== SWITCHING_PROTOCOLS) {
       throw new RangeError('Responses with a WebSocket must have status code 101.');
     }
-    // Node refuses the status 101.
-    super(body, webSocket ? { headers: init?.headers } : init);
+    // Node refuses the status 101, and an empty body with a status that allows none.
+    const isEmpty = body === '' || viewBytes(body)?.length === 0;
+    super(
+      isEmpty && STATUSES_WITHOUT_BODY.has(init?.status ?? 0) ? null : body,
+      encodeInit(webSocket ? { headers: init?.headers } : init),
+    );
+    if (init && (init.encodeBody === 'manual' || encodedResponses.has(init))) {
+      encodedResponses.add(this);
+    }
     this.webSocket = webSocket;
     if (webSocket !== null) {
       Object.defineProperties(this, {
@@ -45,6 +71,18 @@ export class Response extends NativeResponse {
         ok: { value: false },
       });
     }
+  }
+
+  static override json(data: unknown, init?: ResponseInit): AnyResponse {
+    return NativeResponse.json(data, encodeInit(init));
+  }
+
+  override clone(): AnyResponse {
+    const copy = super.clone();
+    if (encodedResponses.has(this)) {
+      encodedResponses.add(copy);
+    }
+    return copy;
   }
 
   /** `clone()` and the static methods return instances of Node's class. */
@@ -55,14 +93,29 @@ export class Response extends NativeResponse {
 
 export function createRequest({ method, url, headers, body }: BufferedRequest): Request {
   const hasBody = method !== 'GET' && method !== 'HEAD' && body.length > 0;
-  const init = { method, headers, body: hasBody ? (body as BodyInit) : null };
+  const init = {
+    method,
+    headers: createHeadersFromEncoded(headers),
+    body: hasBody ? (body as BodyInit) : null,
+  };
   return new Request(url, { ...init, redirect: 'manual' });
 }
 
-export function createResponse({ status, headers, body, socket }: BufferedResponse): Response {
+export async function createResponse({
+  status,
+  headers,
+  body,
+  socket,
+}: BufferedResponse): Promise<Response> {
   const webSocket = socket && Object.assign(new SocketState(), { upgrade: socket }).webSocket;
-  const content = STATUSES_WITHOUT_BODY.has(status) ? null : (body as BodyInit);
-  return new Response(content, { status, headers, webSocket });
+  const codec = body.length > 0 ? findCodec(headers) : undefined;
+  const content = STATUSES_WITHOUT_BODY.has(status)
+    ? null
+    : codec
+      ? await codec.decode(body)
+      : body;
+  const init = { status, headers: createHeadersFromEncoded(headers), webSocket };
+  return new Response(content as BodyInit | null, init);
 }
 
 async function readBody(subject: string, message: Body, maxBytes: number): Promise<Uint8Array> {
@@ -74,7 +127,7 @@ async function readBody(subject: string, message: Body, maxBytes: number): Promi
 
 export async function bufferRequest(request: AnyRequest): Promise<BufferedRequest> {
   const { method, url } = request;
-  const headers = [...request.headers];
+  const headers = listEncodedHeaders(request.headers);
   return { method, url, headers, body: await readBody('the request', request, MAX_PAYLOAD_BYTES) };
 }
 
@@ -87,8 +140,10 @@ export async function bufferResponse(
     throw new TypeError(`fetch() must return a Response, but returned ${typeof response}`);
   }
   const { status, webSocket } = response as Partial<Response> & AnyResponse;
-  const headers = [...response.headers];
-  const body = await readBody('the response', response, MAX_RESPONSE_BYTES);
+  const headers = listEncodedHeaders(response.headers);
+  const content = await readBody('the response', response, MAX_RESPONSE_BYTES);
+  const codec = response.body && !encodedResponses.has(response) ? findCodec(headers) : undefined;
+  const body = codec ? await codec.encode(content) : content;
   if (!webSocket) {
     return { status, headers, body };
   }

@@ -1,11 +1,12 @@
 import type { Room } from './room.js';
 import type { Probe } from './index.js';
-import type { Target } from './target.js';
+import type { FieldAlarm, Target } from './target.js';
 
 export interface Env {
   GREETING: string;
   PROBE: DurableObjectNamespace<Probe>;
   TARGET: DurableObjectNamespace<Target>;
+  FIELD_ALARM: DurableObjectNamespace<FieldAlarm>;
   ROOM: DurableObjectNamespace<Room>;
 }
 

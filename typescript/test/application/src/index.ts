@@ -2,18 +2,20 @@ import { DurableObject } from 'cloudflare:workers';
 import { routePartykitRequest } from 'partyserver';
 import type { Env, Scenario } from './environment.js';
 import * as gateScenarios from './gate-scenarios.js';
+import * as httpScenarios from './http-scenarios.js';
 import * as sqlScenarios from './sql-scenarios.js';
 import * as storageScenarios from './storage-scenarios.js';
 import * as stubScenarios from './stub-scenarios.js';
 
 export { HibernatingParty, Party } from './party.js';
 export { Room } from './room.js';
-export { Target } from './target.js';
+export { FieldAlarm, Target } from './target.js';
 
 const scenarios: Record<string, Scenario> = {
   ...storageScenarios,
   ...sqlScenarios,
   ...stubScenarios,
+  ...httpScenarios,
   ...gateScenarios,
 };
 

@@ -50,6 +50,7 @@ export const refuseSql: Scenario = async ({ storage: { sql } }) => {
     'CREATE TEMP TABLE scratch (a)',
     'VACUUM',
     'SELECT * FROM sqlite_dbpage',
+    'CREATE VIRTUAL TABLE pages USING sqlite_dbpage',
   ]) {
     errors.push(await captureError(() => sql.exec(statement)));
   }
@@ -174,4 +175,17 @@ export const dropLargeTable: Scenario = async (_ctx, env) => {
   await target.runSql('DROP TABLE large');
   await captureError(() => target.writeAndAbort());
   return env.TARGET.get(target.id).runSql('SELECT * FROM kept, pragma_quick_check');
+};
+
+export const limitChangedRows: Scenario = ({ storage: { sql } }) => {
+  sql.exec(
+    `CREATE TABLE "order" (id, "limit"); INSERT INTO "order" SELECT value, 'where' FROM json_each('[5, 4, 3, 2, 1]')`,
+  );
+  const deleted = sql
+    .exec('DELETE FROM "order" WHERE id > ? RETURNING id ORDER BY id LIMIT ? -- one', 1, 1)
+    .toArray();
+  sql.exec(`WITH ids AS (SELECT 4 LIMIT 1)
+    UPDATE OR IGNORE "order" AS o SET "limit" = '; limit' /* where */ WHERE o.id NOT IN ids
+    order by o.id DESC limit 1 offset 1; DELETE FROM main."order" LIMIT 1;`);
+  return { deleted, rows: [...sql.exec('SELECT * FROM "order"').raw()] };
 };

@@ -25,6 +25,16 @@ export class Target extends DurableObject<Env> {
     if (search === '?throw') {
       throw new Error('thrown by fetch');
     }
+    if (search === '?slow') {
+      await scheduler.wait(20_000);
+    } else if (search === '?encoding=manual') {
+      const body = new Blob(['content']).stream().pipeThrough(new CompressionStream('gzip'));
+      return new Response(body, { headers: { 'content-encoding': 'gzip' }, encodeBody: 'manual' });
+    } else if (search.startsWith('?encoding=')) {
+      return new Response('content', {
+        headers: { 'content-encoding': search.split('=')[1] ?? '' },
+      });
+    }
     const headers = new Headers({ 'x-request': `${request.method} ${pathname}${search}` });
     headers.append('x-echo', request.headers.get('x-echo') ?? '');
     headers.append('set-cookie', 'a=1');
@@ -126,5 +136,19 @@ export class Target extends DurableObject<Env> {
     if ((await this.increment()) === 1) {
       await this.ctx.storage.setAlarm(Date.now() + 10);
     }
+  }
+}
+
+export class FieldAlarm extends DurableObject {
+  #hasFired = false;
+
+  override readonly alarm = (): void => {
+    this.#hasFired = true;
+  };
+
+  async waitForAlarm(): Promise<string> {
+    await this.ctx.storage.setAlarm(Date.now() + 1);
+    await waitUntil(() => this.#hasFired);
+    return 'fired';
   }
 }

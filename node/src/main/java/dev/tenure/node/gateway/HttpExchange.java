@@ -72,12 +72,22 @@ final class HttpExchange {
   }
 
   private void serveNodePath(RequestTarget target) throws RequestRejectedException {
-    String path = target.decodePath();
+    ScriptApplication script = context.script;
+    String path;
+    try {
+      path = target.decodePath();
+    } catch (RequestRejectedException e) {
+      if (script == null || !script.hasEntry()) {
+        throw e;
+      }
+      // No page has such a path, but the entry gets it undecoded.
+      serveEntry(script, target);
+      return;
+    }
     boolean isHealthCheck = path.equals("/ready") || path.equals("/live");
     Optional<StaticPage> page = isHealthCheck ? Optional.empty() : context.findPage(path);
     boolean isRead =
         request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD);
-    ScriptApplication script = context.script;
     if (script != null
         && script.hasEntry()
         && !isHealthCheck
