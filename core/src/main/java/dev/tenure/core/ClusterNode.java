@@ -16,6 +16,7 @@ import dev.tenure.core.cluster.placement.PlacementConfig;
 import dev.tenure.core.cluster.recovery.AbandonedDisks;
 import dev.tenure.core.cluster.recovery.DamagedLogs;
 import dev.tenure.core.cluster.recovery.DuplicateDiskGuard;
+import dev.tenure.core.cluster.recovery.RecoveryBuffers;
 import dev.tenure.core.cluster.recovery.RecoveryContext;
 import dev.tenure.core.cluster.recovery.RecoveryCoordinator;
 import dev.tenure.core.cluster.recovery.RevokedLogSearch;
@@ -34,7 +35,6 @@ import dev.tenure.core.model.Peer;
 import dev.tenure.core.model.Pending;
 import dev.tenure.core.model.RandomIds;
 import dev.tenure.core.model.Succession;
-import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.port.Disk;
 import dev.tenure.core.port.PeerNetwork;
 import dev.tenure.core.shard.ShardSet;
@@ -137,7 +137,7 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
             detector,
             copies,
             new DamagedLogs(),
-            new TaskLimiter(1),
+            new RecoveryBuffers(context),
             () -> log == null ? 0 : log.getLease().getBucketWorkingNanos());
     var recovery =
         new RecoveryCoordinator(recoveryContext, shards, () -> !leaving && getImpairment() == null);

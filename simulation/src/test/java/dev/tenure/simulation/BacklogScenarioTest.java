@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.CoreConfig;
 import dev.tenure.core.cluster.ClusterConfig;
+import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.simulation.check.Command;
 import dev.tenure.simulation.check.Observation;
@@ -222,8 +223,9 @@ class BacklogScenarioTest {
 
   private void measureHeaps() {
     for (SimulatedNode node : cluster.getFleet().getReadyNodes()) {
+      MemoryBudget budget = node.getCore().getContext().memory().getBudget();
       heapBytes.accept(
-          node.getCore().getContext().memory().getBudget().getUsedBytes(MemoryPurpose.LOG));
+          budget.getUsedBytes(MemoryPurpose.LOG) + budget.getUsedBytes(MemoryPurpose.SEGMENT));
     }
   }
 

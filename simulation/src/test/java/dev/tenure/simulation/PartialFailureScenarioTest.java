@@ -246,6 +246,20 @@ class PartialFailureScenarioTest {
   }
 
   @Test
+  void nodeDoesNotWithdrawBecauseTheKeysOfItsProbeConflict() {
+    var cluster = SimulatedCluster.startNodes(5, SEED);
+    var writers = new Writers(cluster);
+    SimulatedNode node = cluster.getNodes().getFirst();
+    cluster.getNodes().forEach(each -> each.getBucketFaults().slowDownRate = 0.02);
+
+    node.getBucketFaults().conflictingPrefix = "probe/";
+    writers.writeFor(Duration.ofSeconds(30));
+
+    assertThat(node.getTraffic().getBucketRequestCounts()).containsKey("PUT probe");
+    assertThat(cluster.getEventCount("node_withdrawn")).isZero();
+  }
+
+  @Test
   @ExpectedFailure(message = "resignations")
   void noNodeResignsIfAThirdOfAllBucketWritesTimeOut() {
     assertThat(countResignations(0, 0.35)).as("resignations").isZero();

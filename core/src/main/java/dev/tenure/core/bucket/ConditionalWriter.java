@@ -146,6 +146,29 @@ public final class ConditionalWriter {
         });
   }
 
+  /**
+   * Creates {@code key}, and repeats only requests that fail. The result is false if the store has
+   * answered with a rejection, which may be spurious.
+   */
+  public void createUnlessRejected(String key, byte[] body, Consumer<Boolean> callback) {
+    client.<Boolean>run(
+        key,
+        getHedgeNanos(body),
+        (bucket, listener) ->
+            bucket.putConditionally(
+                key,
+                null,
+                body,
+                result -> {
+                  switch (result) {
+                    case Bucket.Stored _ -> listener.succeed(true);
+                    case Bucket.Rejected _ -> listener.succeed(false);
+                    case Failure failure -> listener.fail(failure);
+                  }
+                }),
+        callback);
+  }
+
   /** Sends one request. If that does not report success, it may still be applied at any time. */
   public void writeOnce(
       String key, @Nullable String expectedEtag, byte[] body, Consumer<Boolean> callback) {
@@ -197,8 +220,11 @@ public final class ConditionalWriter {
   }
 
   private Cancellable start(Write write, Consumer<Outcome> callback) {
-    boolean isHedged = write.body.length <= MAX_HEDGED_BYTES;
-    return client.run(write.key, isHedged ? hedgeNanos : BucketClient.NO_HEDGE, write, callback);
+    return client.run(write.key, getHedgeNanos(write.body), write, callback);
+  }
+
+  private long getHedgeNanos(byte[] body) {
+    return body.length <= MAX_HEDGED_BYTES ? hedgeNanos : BucketClient.NO_HEDGE;
   }
 
   private static final class Write implements BucketClient.Attempt<Outcome> {

@@ -41,6 +41,16 @@ public record ClusterContext(
   /** The period of the timer that drives timeouts and retransmissions. */
   public static final long TICK_NANOS = 100_000_000;
 
+  /** A segment of several entries has at most this part of the memory budget. */
+  private static final int SEGMENT_BUDGET_DIVISOR = 40;
+
+  /** Returns the weight of the largest segment of several entries that this node writes. */
+  public int getSegmentLimitBytes() {
+    return (int)
+        Math.min(
+            config.maxSegmentBytes(), memory.getBudget().getLimitBytes() / SEGMENT_BUDGET_DIVISOR);
+  }
+
   public long getNowNanos() {
     return scheduler.getMonotonicNanos();
   }

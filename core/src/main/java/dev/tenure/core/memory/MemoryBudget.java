@@ -44,6 +44,9 @@ public final class MemoryBudget {
   /** Covers a transaction of the largest size, with the values that its handler allocates. */
   private static final long MAX_ALLOWANCE_BYTES = 48 << 20;
 
+  /** The inline records of this many heads fit in the unused memory of a node that is half full. */
+  private static final int INLINE_HEAD_COUNT = 8192;
+
   private static final long LARGE_ARRAY_ALIGNMENT = 2 << 20;
   private static final long ARRAY_HEADER_BYTES = 16;
   private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
@@ -246,6 +249,17 @@ public final class MemoryBudget {
   /** Returns what one load may hold beside its state. */
   public long getLoadBufferBytes() {
     return limitBytes / 32;
+  }
+
+  /**
+   * Returns how many bytes of records may stay in a head, of {@code maxBytes}. The owner holds them
+   * for as long as it has the claim, so a node with little unused memory uploads them instead.
+   */
+  public long limitInlineBytes(long maxBytes) {
+    long unusedBytes = getUnusedBytes();
+    return unusedBytes >= limitBytes / 2
+        ? maxBytes
+        : Math.clamp(unusedBytes / INLINE_HEAD_COUNT, 0, maxBytes);
   }
 
   /** Returns the memory of resident and loading states. */

@@ -8,6 +8,8 @@ public enum MemoryPurpose {
   LOG(MemoryPool.REPLICATION),
   /** Closed logs. */
   RECOVERY(MemoryPool.REPLICATION),
+  /** Entries that are being read from a journal, or that a recovery or a scan is moving. */
+  SEGMENT(MemoryPool.REPLICATION),
   /** Records on their way to the bucket that no log of this node holds: tails, and restores. */
   TAIL(MemoryPool.REPLICATION),
   /** Records that wait for a checkpoint, and the blobs that are being uploaded. */

@@ -1,5 +1,7 @@
 package dev.tenure.simulation.port;
 
+import dev.tenure.core.bucket.Envelope;
+import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.simulation.port.BucketFaults.Outage;
 import java.nio.charset.StandardCharsets;
@@ -64,6 +66,7 @@ public final class SimulatedBucket implements Bucket {
   public void putConditionally(
       String key, @Nullable String expectedEtag, byte[] body, Consumer<PutResult> callback) {
     var request = new Request<>("PUT", key, callback, callback::accept);
+    request.recordTransit(body);
     Runnable rejectWith412 = () -> request.respond(new Rejected(412));
     request.start(
         () -> {
@@ -95,6 +98,7 @@ public final class SimulatedBucket implements Bucket {
     private final Consumer<T> onResult;
     private final Consumer<Failure> onFailure;
     private final boolean isWrite;
+    private long segmentBytes;
 
     Request(String method, String key, Consumer<T> onResult, Consumer<Failure> onFailure) {
       this.method = method;
@@ -155,13 +159,32 @@ public final class SimulatedBucket implements Bucket {
 
     void respond(T result) {
       traceResult("->", result);
-      process.post(drawOneWayNanos(), () -> onResult.accept(result));
+      if (result instanceof Found found) {
+        recordTransit(found.body());
+      }
+      endAfter(drawOneWayNanos(), () -> onResult.accept(result));
+    }
+
+    void recordTransit(byte[] body) {
+      if (key.startsWith(Segment.PREFIX)) {
+        segmentBytes = Math.max(0, Envelope.readDeclaredContentSize(body));
+        traffic.addTransitSegmentBytes(segmentBytes);
+      }
+    }
+
+    private void endAfter(long delayNanos, Runnable callback) {
+      process.post(
+          delayNanos,
+          () -> {
+            traffic.addTransitSegmentBytes(-segmentBytes);
+            callback.run();
+          });
     }
 
     private void fail(Failure failure) {
       traceResult("->", failure);
       long delayNanos = failure.equals(TIMEOUT) ? TIMEOUT_NANOS : drawOneWayNanos();
-      process.post(delayNanos, () -> onFailure.accept(failure));
+      endAfter(delayNanos, () -> onFailure.accept(failure));
     }
 
     private void traceResult(String label, @Nullable Object result) {

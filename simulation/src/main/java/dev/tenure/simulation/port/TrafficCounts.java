@@ -12,6 +12,8 @@ public final class TrafficCounts {
   private final Map<Service, Long> frameCounts = new EnumMap<>(Service.class);
   private long listedKeyCount;
   private long openedConnectionCount;
+  private long transitSegmentBytes;
+  private long maxTransitSegmentBytes;
   private int remainingOutputCount;
   private Runnable outputAction = () -> {};
 
@@ -36,7 +38,14 @@ public final class TrafficCounts {
     return counts;
   }
 
+  /** Returns the peak of the decoded sizes of the segments that were being read or written. */
+  public long getMaxTransitSegmentBytes() {
+    return maxTransitSegmentBytes;
+  }
+
   public void resetCounts() {
+    transitSegmentBytes = 0;
+    maxTransitSegmentBytes = 0;
     bucketRequestCounts.clear();
     frameCounts.clear();
     listedKeyCount = 0;
@@ -48,6 +57,11 @@ public final class TrafficCounts {
     String prefix = slashIndex < 0 ? key : key.substring(0, slashIndex);
     bucketRequestCounts.merge(method + " " + prefix, 1L, Long::sum);
     countOutput();
+  }
+
+  void addTransitSegmentBytes(long difference) {
+    transitSegmentBytes += difference;
+    maxTransitSegmentBytes = Math.max(maxTransitSegmentBytes, transitSegmentBytes);
   }
 
   void countListedKeys(int keyCount) {

@@ -7,7 +7,6 @@ import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.model.Peer;
-import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -24,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class BucketProbe {
   private static final int MIN_BODY_BYTES = 16 << 10;
-
-  /** The bound of a segment of several entries, as a part of the memory budget. */
-  private static final int BODY_BUDGET_DIVISOR = 40;
 
   /** Stores limit the writes of one key, and a bounded set of keys bounds what a crash leaves. */
   private static final int KEY_COUNT = 8;
@@ -171,27 +167,29 @@ final class BucketProbe {
   }
 
   private void startRun(long requiredBytes, boolean isRequested) {
-    long maxBytes =
-        Math.min(
-            context.config().maxSegmentBytes(),
-            context.memory().getBudget().getLimitBytes() / BODY_BUDGET_DIVISOR);
-    int bodyBytes = (int) Math.max(MIN_BODY_BYTES, Math.min(requiredBytes, maxBytes));
+    int bodyBytes =
+        (int) Math.max(MIN_BODY_BYTES, Math.min(requiredBytes, context.getSegmentLimitBytes()));
     var started = new Run(bodyBytes, isRequested, countFailures(bodyBytes));
     run = started;
     memory.resizeTo(started.bodyBytes - MIN_BODY_BYTES);
     String key = "probe/" + context.localPeer().diskId() + "/" + completedCount % KEY_COUNT;
-    // A key that an earlier probe has left must not pass for this write.
-    byte[] body =
-        ByteBuffer.allocate(started.bodyBytes).putLong(context.random().nextLong()).array();
     long initialRetryCount = bucket.getRetryCount();
+    new ConditionalWriter(bucket)
+        .createUnlessRejected(
+            key,
+            new byte[started.bodyBytes],
+            isStored -> readAndDeleteKey(started, key, isStored, initialRetryCount));
+  }
+
+  /** A rejection is an answer, so a run of conflicts on one key does not stall the probe. */
+  private void readAndDeleteKey(Run started, String key, boolean isStored, long initialRetryCount) {
     Runnable deleteKey =
         () -> {
           // A store may throttle the deletion, because it is the second write of the key.
-          boolean hasRetried = bucket.getRetryCount() > initialRetryCount;
+          boolean hasRetried = !isStored || bucket.getRetryCount() > initialRetryCount;
           bucket.delete(key, HEDGE_NANOS, () -> completeRun(started, hasRetried));
         };
-    Runnable listKey = () -> bucket.listPage(key, "", HEDGE_NANOS, _ -> deleteKey.run());
-    new ConditionalWriter(bucket).write(key, null, body, _ -> bucket.get(key, _ -> listKey.run()));
+    bucket.get(key, _ -> bucket.listPage(key, "", HEDGE_NANOS, _ -> deleteKey.run()));
   }
 
   /** A probe that needed a retry does not show that this node does better than a stalled one. */

@@ -70,7 +70,7 @@ final class ClosedLog implements TailSource {
     this.cache = cache;
     long floorOffset = closed.floor().offset();
     this.localEntries = context.copies().mergeEntries(closed.incarnation(), floorOffset);
-    this.reader = new GapReader(context, closed, files.getBlockWeight(), cache.getScanWindow());
+    this.reader = new GapReader(context, closed, files.getBlockWeight());
     this.lastBlockMemory = new Reservation(cluster.memory().getBudget(), MemoryPurpose.LOG);
     this.index = copyIndex.selectBlocks(block -> block.endOffset() > floorOffset);
   }

@@ -3,8 +3,10 @@ package dev.tenure.core.cluster.recovery;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.lease.StoredLease;
+import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.log.EntryWindow;
 import dev.tenure.core.log.LogPoint;
+import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.peer.Service;
 import dev.tenure.core.port.PeerNetwork.Lane;
@@ -19,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Seals the ensemble of a revoked log, and gathers the entries that may not be in the bucket. The
- * transfers pause while a segment's worth is here, until the caller has uploaded it.
+ * transfers pause after each disk's first page until the recovery has its {@link TransferPermit},
+ * and while a segment's worth is here, until the caller has uploaded it.
  *
  * <p>Invariant: a disk's vote counts only once all of its entries are here or in the bucket, so
  * that losing the disk afterwards loses nothing. Thread: the log's loop.
@@ -50,7 +53,7 @@ final class CopyCollector {
 
     boolean isPageBehindGap;
 
-    /** The process whose next page waits for an upload. */
+    /** The process whose next page waits for the permit or for an upload. */
     @Nullable Peer pausedPeer;
 
     Source(Peer formerPeer) {
@@ -65,13 +68,13 @@ final class CopyCollector {
         // The listing may be older or newer than the lease, so both processes are asked.
         for (Peer peer : List.of(current, formerPeer)) {
           if (!calledPeers.contains(peer)) {
-            request(peer, 0);
+            request(peer, 0, /* isFirstPage= */ true);
           }
         }
       }
     }
 
-    private void request(Peer peer, long minOffset) {
+    private void request(Peer peer, long minOffset, boolean isFirstPage) {
       long fromOffset = entries.findGap(Math.max(minOffset, uploaded.offset()));
       calledPeers.add(peer);
       context
@@ -81,9 +84,12 @@ final class CopyCollector {
               peer,
               // The first reply is usually a few entries, and a BULK connection may need a
               // handshake.
-              minOffset == 0 ? Lane.INTERACTIVE : Lane.BULK,
+              isFirstPage ? Lane.INTERACTIVE : Lane.BULK,
               Service.SEAL,
-              SealService.encodeRequest(revoked, fromOffset),
+              SealService.encodeRequest(
+                  revoked,
+                  fromOffset,
+                  isFirstPage ? buffers.getFirstPageBytes() : buffers.getPageBytes()),
               CALL_TIMEOUT_NANOS,
               reply -> handleReply(peer, reply));
     }
@@ -99,12 +105,12 @@ final class CopyCollector {
       uploaded = uploaded.max(reply.uploaded());
       boolean hasEntries = !reply.run().entries().isEmpty();
       if (hasEntries) {
-        entries.merge(reply.run());
+        mergePage(reply.run());
       }
       isPageBehindGap = entries.findGap(uploaded.offset()) < reply.run().startOffset();
       hasMorePages = hasEntries && reply.run().getEndOffset() < reply.endOffset();
-      if (hasMorePages && entries.getWeight() < context.cluster().config().maxSegmentBytes()) {
-        request(peer, reply.run().getEndOffset());
+      if (hasMorePages && permit.isHeld() && !isFull()) {
+        request(peer, reply.run().getEndOffset(), /* isFirstPage= */ false);
         return;
       }
 
@@ -126,6 +132,12 @@ final class CopyCollector {
   }
 
   private final RecoveryContext context;
+  private final RecoveryBuffers buffers;
+  private final TransferPermit permit;
+
+  /** For the entries that came in pages. The others are counted with the copies. */
+  private final Reservation pageMemory;
+
   private final StoredLease revoked;
   private final Runnable onAnswer;
   private final List<Source> sources;
@@ -133,9 +145,13 @@ final class CopyCollector {
   private LogPoint uploaded;
   private boolean stopped;
 
-  CopyCollector(RecoveryContext context, StoredLease revoked, Runnable onAnswer) {
+  CopyCollector(
+      RecoveryContext context, StoredLease revoked, TransferPermit permit, Runnable onAnswer) {
     Lease lease = revoked.lease();
     this.context = context;
+    this.buffers = context.buffers();
+    this.permit = permit;
+    this.pageMemory = buffers.createReservation();
     this.revoked = revoked;
     this.onAnswer = onAnswer;
     this.uploaded = lease.uploaded();
@@ -158,8 +174,37 @@ final class CopyCollector {
 
   /** Whether a transfer waits for the upload of entries that continue the log. */
   boolean needsUpload() {
-    return sources.stream().anyMatch(source -> source.pausedPeer != null)
-        && entries.findGap(uploaded.offset()) > uploaded.offset();
+    return isPaused() && continuesLog();
+  }
+
+  /** Whether a transfer can go on once the recovery has its permit. */
+  boolean needsPermit() {
+    return isPaused() && (continuesLog() || !isFull());
+  }
+
+  /** Whether more than first pages are here, and an upload would free them. */
+  boolean holdsLargePages() {
+    return continuesLog()
+        && pageMemory.getByteCount() > (long) sources.size() * buffers.getFirstPageBytes();
+  }
+
+  private boolean isPaused() {
+    return sources.stream().anyMatch(source -> source.pausedPeer != null);
+  }
+
+  private boolean continuesLog() {
+    return entries.findGap(uploaded.offset()) > uploaded.offset();
+  }
+
+  /** Whether a further page could exceed one segment. */
+  private boolean isFull() {
+    return entries.getWeight() + buffers.getPageBytes() > context.cluster().getSegmentLimitBytes();
+  }
+
+  private void mergePage(EntryRun page) {
+    long previousWeight = entries.getWeight();
+    entries.merge(page);
+    pageMemory.resizeTo(pageMemory.getByteCount() + entries.getWeight() - previousWeight);
   }
 
   /** Whether a disk is supplying entries. Pages behind a gap do not count. */
@@ -168,21 +213,31 @@ final class CopyCollector {
         || sources.stream().anyMatch(source -> source.hasMorePages && !source.isPageBehindGap);
   }
 
-  /** Discards the entries that the segments below {@code end} hold, and resumes the transfers. */
+  /** Discards the entries that the segments below {@code end} hold. */
   void handleUploaded(LogPoint end) {
     uploaded = uploaded.max(end);
-    entries.trimBelow(uploaded.offset());
+    entries.trimBelow(end.offset());
+    pageMemory.resizeTo(Math.min(pageMemory.getByteCount(), entries.getWeight()));
+  }
+
+  /** Requests at least one more page from each paused disk, which a segment's repair relies on. */
+  void resumeTransfers() {
     for (Source source : sources) {
       Peer peer = source.pausedPeer;
       source.pausedPeer = null;
-      if (peer != null && !stopped) {
-        source.request(peer, uploaded.offset());
+      if (peer != null) {
+        source.request(peer, uploaded.offset(), /* isFirstPage= */ false);
       }
     }
   }
 
   void stop() {
     stopped = true;
+  }
+
+  void close() {
+    stop();
+    pageMemory.release();
   }
 
   /**

@@ -30,7 +30,6 @@ final class GapReader {
   private final ClusterContext cluster;
   private final Lease lease;
   private final int blockWeight;
-  private final int scanWindow;
   private final List<LogEntry> entries = new ArrayList<>();
   private long weight;
   private long startOffset;
@@ -42,12 +41,11 @@ final class GapReader {
 
   private LogPoint scanned;
 
-  GapReader(RecoveryContext context, Lease closed, int blockWeight, int scanWindow) {
+  GapReader(RecoveryContext context, Lease closed, int blockWeight) {
     this.context = context;
     this.cluster = context.cluster();
     this.lease = closed;
     this.blockWeight = blockWeight;
-    this.scanWindow = scanWindow;
     this.scanned = closed.floor();
   }
 
@@ -100,17 +98,16 @@ final class GapReader {
     cluster.events().recordEvent("tail_filled_from_segments");
     scanned = findSegmentBefore(startOffset);
     scan =
-        new SegmentScan(
-            cluster.recoveryBucket(),
-            cluster.scheduler(),
-            lease.incarnation(),
-            scanned,
-            scanWindow,
-            segment -> () -> addSegment(segment),
-            end -> {
-              scan = null;
-              completeRead(isFull() ? null : end);
-            });
+        context
+            .buffers()
+            .createScan(
+                lease.incarnation(),
+                scanned,
+                segment -> () -> addSegment(segment),
+                end -> {
+                  scan = null;
+                  completeRead(isFull() ? null : end);
+                });
     scan.start();
   }
 

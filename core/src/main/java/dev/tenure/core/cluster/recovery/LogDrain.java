@@ -128,16 +128,33 @@ final class LogDrain {
   private void emptyFences(Lease.Closure closure) {
     Countdown.runAll(
         LongStream.rangeClosed(closure.fenceSlot(), closure.finalSlot()).boxed().toList(),
-        (slot, onEmptied) ->
-            cluster
-                .cleanupBucket()
-                .get(
-                    Segment.getKey(lease.incarnation(), slot),
-                    found ->
-                        found.ifPresentOrElse(
-                            f -> emptyFence(slot, f, () -> deleteEarlierVersions(slot, onEmptied)),
-                            onEmptied)),
+        MAX_CONCURRENT_DELETES,
+        this::readFence,
         () -> cluster.cleanupBucket().delete(MemberKeys.getKey(lease.getMember()), onDone));
+  }
+
+  private void readFence(long slot, Runnable onEmptied) {
+    String key = Segment.getKey(lease.incarnation(), slot);
+    context
+        .buffers()
+        .submitDrainRead(
+            onRead ->
+                cluster
+                    .cleanupBucket()
+                    .get(
+                        key,
+                        found -> {
+                          if (found.isEmpty()) {
+                            onRead.run();
+                            onEmptied.run();
+                          } else {
+                            emptyFence(
+                                slot,
+                                found.get(),
+                                onRead,
+                                () -> deleteEarlierVersions(slot, onEmptied));
+                          }
+                        }));
   }
 
   /** In a versioned bucket, they still hold the entries of the emptied fence. */
@@ -147,22 +164,26 @@ final class LogDrain {
         .deleteEarlierVersions(Segment.getKey(lease.incarnation(), slot), _ -> onDone.run());
   }
 
-  private void emptyFence(long slot, Bucket.Found found, Runnable onEmptied) {
+  /** {@code onDecoded} runs once {@code found} is no longer held. */
+  private void emptyFence(long slot, Bucket.Found found, Runnable onDecoded, Runnable onEmptied) {
+    String etag = found.etag();
     String key = Segment.getKey(lease.incarnation(), slot);
     cluster
         .scheduler()
         .runInBackground(
             () -> encodeEmptyFence(lease.incarnation(), lease.getClosure(), slot, found.body()),
-            emptied ->
-                emptied.ifPresentOrElse(
-                    body ->
-                        new ConditionalWriter(cluster.cleanupBucket())
-                            .write(
-                                key,
-                                found.etag(),
-                                body,
-                                outcome -> handleFenceWrite(slot, outcome, onEmptied)),
-                    onEmptied));
+            emptied -> {
+              onDecoded.run();
+              emptied.ifPresentOrElse(
+                  body ->
+                      new ConditionalWriter(cluster.cleanupBucket())
+                          .write(
+                              key,
+                              etag,
+                              body,
+                              outcome -> handleFenceWrite(slot, outcome, onEmptied)),
+                  onEmptied);
+            });
   }
 
   /** The other writer may be a late {@link SegmentRepair}, which stores the entries again. */
@@ -170,7 +191,7 @@ final class LogDrain {
     switch (outcome) {
       case ConditionalWriter.Applied _ -> onEmptied.run();
       case ConditionalWriter.Superseded(Bucket.Found current) ->
-          emptyFence(slot, current, onEmptied);
+          emptyFence(slot, current, () -> {}, onEmptied);
     }
   }
 

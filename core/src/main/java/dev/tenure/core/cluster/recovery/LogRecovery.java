@@ -29,6 +29,7 @@ final class LogRecovery implements Cancellable {
   private final Lease lease;
   private final CopyCollector collector;
   private final SlotFence fence;
+  private final TransferPermit permit;
   private final HeirService heirs;
 
   /** Selected beside the upload of the final segment. */
@@ -52,13 +53,15 @@ final class LogRecovery implements Cancellable {
     this.revoked = observation.stored();
     this.observation = observation;
     this.lease = revoked.lease();
-    this.collector = new CopyCollector(context, revoked, this::advanceFence);
+    this.permit = context.buffers().createPermit();
+    this.collector = new CopyCollector(context, revoked, permit, this::advanceFence);
     this.fence =
         new SlotFence(
-            cluster,
+            context,
             lease.incarnation(),
             collector.getEntries(),
-            context.oversizedFenceLimiter(),
+            permit,
+            collector::handleUploaded,
             this::handleFenced);
     this.startNanos = cluster.getNowNanos();
     this.lastTickNanos = startNanos;
@@ -74,7 +77,7 @@ final class LogRecovery implements Cancellable {
   public void cancel() {
     cancelled = true;
     collecting = false;
-    collector.stop();
+    collector.close();
     fence.cancel();
   }
 
@@ -99,6 +102,13 @@ final class LogRecovery implements Cancellable {
     }
     if (!isWaitingForDisks()) {
       return;
+    }
+    if (collector.holdsLargePages()) {
+      permit.acquire(this::uploadPart);
+      return;
+    }
+    if (!collector.needsPermit()) {
+      permit.release();
     }
     if (tickCount % 300 == 30) {
       cluster.events().recordEvent("recovery_waiting");
@@ -145,16 +155,21 @@ final class LogRecovery implements Cancellable {
     }
     if (collector.hasQuorum()) {
       fenceSlots(Verdict.COMPLETE);
-    } else if (collector.needsUpload()) {
-      isUploadingPart = true;
-      fence.uploadPart(
-          collector.getUploaded(),
-          end -> {
-            isUploadingPart = false;
-            collector.handleUploaded(end);
-            advanceFence();
-          });
+    } else if (permit.isHeld() && collector.needsUpload()) {
+      uploadPart();
+    } else if (!permit.isHeld() && collector.needsPermit()) {
+      permit.acquire(collector::resumeTransfers);
     }
+  }
+
+  private void uploadPart() {
+    isUploadingPart = true;
+    fence.uploadPart(
+        collector.getUploaded(),
+        () -> {
+          isUploadingPart = false;
+          advanceFence();
+        });
   }
 
   private void fenceSlots(Verdict verdict) {

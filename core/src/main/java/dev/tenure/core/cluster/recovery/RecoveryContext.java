@@ -11,7 +11,6 @@ import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.log.segment.SegmentScan;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.Peer;
-import dev.tenure.core.model.TaskLimiter;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -30,7 +29,7 @@ public record RecoveryContext(
     FailureDetector detector,
     CopyStore copies,
     DamagedLogs damagedLogs,
-    TaskLimiter oversizedFenceLimiter,
+    RecoveryBuffers buffers,
     LongSupplier bucketWorkingNanos) {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryContext.class);
 

@@ -5,6 +5,7 @@ import dev.tenure.core.cluster.LogConsumer;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.log.RecordIndex;
+import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Verdict;
@@ -24,11 +25,15 @@ final class Salvage {
 
   private static final int MAX_CONCURRENT_OBJECTS = 16;
 
+  /** A batch is held as entries, and as the records of each object. */
+  private static final int BATCH_COPY_COUNT = 2;
+
   private final RecoveryContext context;
   private final ClusterContext cluster;
   private final Lease lease;
   private final LogConsumer consumer;
   private final List<EntryRun> runs = new ArrayList<>();
+  private final Reservation memory;
   private final Runnable onDone;
 
   private Salvage(RecoveryContext context, Lease lease, LogConsumer consumer, Runnable onDone) {
@@ -36,6 +41,7 @@ final class Salvage {
     this.cluster = context.cluster();
     this.lease = lease;
     this.consumer = consumer;
+    this.memory = context.buffers().createReservation();
     this.onDone = onDone;
   }
 
@@ -55,7 +61,8 @@ final class Salvage {
   /** A disk that cannot be read is tried again, because it may hold the only copy. */
   private void readBatch(long fromOffset, boolean provesLoss) {
     long weight = runs.stream().mapToLong(EntryRun::getWeight).sum();
-    if (weight > cluster.config().getCachedLogBytes()) {
+    memory.resizeTo(BATCH_COPY_COUNT * weight);
+    if (weight > cluster.config().heapLogBytes()) {
       recordLoss();
       return;
     }
@@ -65,7 +72,7 @@ final class Salvage {
         .readRun(
             context.copies().getCopies(lease.incarnation()),
             fromOffset,
-            cluster.config().maxSegmentBytes(),
+            cluster.getSegmentLimitBytes(),
             run -> {
               if (run.isEmpty()) {
                 cluster
@@ -85,6 +92,7 @@ final class Salvage {
   }
 
   private void startNextBatch() {
+    memory.release();
     if (runs.isEmpty()) {
       onDone.run();
     } else {

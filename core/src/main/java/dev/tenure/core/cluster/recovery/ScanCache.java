@@ -1,7 +1,6 @@
 package dev.tenure.core.cluster.recovery;
 
 import dev.tenure.core.cluster.ClusterContext;
-import dev.tenure.core.log.segment.SegmentScan;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.model.TaskLimiter;
@@ -36,12 +35,6 @@ final class ScanCache {
   /** Returns how much of a log one scan may retain. */
   long getPartitionBytes() {
     return (cluster.config().heapLogBytes() - retainedBytes) / MAX_CONCURRENT_SCANS;
-  }
-
-  /** Returns how many segments a scan reads ahead. A segment is usually a quarter of its limit. */
-  int getScanWindow() {
-    return Math.clamp(
-        2 * getPartitionBytes() / cluster.config().maxSegmentBytes(), 1, SegmentScan.MAX_WINDOW);
   }
 
   void submitScan(Consumer<Runnable> scan) {

@@ -7,7 +7,6 @@ import dev.tenure.core.log.EntryWindow;
 import dev.tenure.core.log.LogEntry;
 import dev.tenure.core.log.LogIndex;
 import dev.tenure.core.log.RecordPartition;
-import dev.tenure.core.log.segment.SegmentScan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -104,12 +103,11 @@ final class ScannedLog implements TailSource {
     scannedOffset = lease.floor().offset();
     long startNanos = cluster.getNowNanos();
     cluster.events().recordEvent("log_scanned");
-    new SegmentScan(
-            cluster.recoveryBucket(),
-            cluster.scheduler(),
+    context
+        .buffers()
+        .createScan(
             lease.incarnation(),
             lease.floor(),
-            cache.getScanWindow(),
             segment -> {
               Map<Long, LogEntry> grouped = RecordPartition.groupByHash(segment.run().entries());
               long entryCount = segment.run().entries().size();

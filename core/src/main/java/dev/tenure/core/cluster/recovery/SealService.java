@@ -6,6 +6,7 @@ import dev.tenure.core.cluster.lease.StoredLease;
 import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.log.LogPoint;
 import dev.tenure.core.log.journal.LogCopy;
+import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.peer.Service;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
@@ -19,7 +20,7 @@ import java.util.function.Consumer;
  * nothing, so a full disk can answer, and so can a failed one whose entries are in the heap.
  */
 final class SealService {
-  private static final int MAX_REPLY_BYTES = 4 << 20;
+  private static final int MAX_CONCURRENT_JOURNAL_READS = 2;
 
   /**
    * @param complete whether the copy that the lease names on this disk may vote
@@ -48,6 +49,7 @@ final class SealService {
   }
 
   private final RecoveryContext context;
+  private final TaskLimiter journalReads = new TaskLimiter(MAX_CONCURRENT_JOURNAL_READS);
 
   SealService(RecoveryContext context) {
     this.context = context;
@@ -63,14 +65,17 @@ final class SealService {
                 sealAndRead(
                     StoredLease.read(request),
                     request.readVarint(),
+                    request.hasRemaining() ? request.readVarint() : Long.MAX_VALUE,
                     result -> context.cluster().scheduler().runUrgently(result::encode, reply)));
   }
 
-  static ByteWriter encodeRequest(StoredLease revoked, long fromOffset) {
-    return revoked.write(new ByteWriter()).writeVarint(fromOffset);
+  /** Release 0.3.0 neither sends nor reads {@code maxBytes}, and replies with up to 4 MiB. */
+  static ByteWriter encodeRequest(StoredLease revoked, long fromOffset, int maxBytes) {
+    return revoked.write(new ByteWriter()).writeVarint(fromOffset).writeVarint(maxBytes);
   }
 
-  private void sealAndRead(StoredLease revoked, long fromOffset, Consumer<Reply> callback) {
+  private void sealAndRead(
+      StoredLease revoked, long fromOffset, long maxBytes, Consumer<Reply> callback) {
     Lease lease = revoked.lease();
     if (lease.state() == Lease.State.ACTIVE) {
       throw new MalformedDataException("seal of active lease " + lease.incarnation());
@@ -85,14 +90,25 @@ final class SealService {
     List<LogCopy> copies = context.copies().getCopies(lease.incarnation());
     LogPoint uploaded =
         copies.stream().map(LogCopy::getUploaded).reduce(lease.uploaded(), LogPoint::max);
-    context
-        .copies()
-        .getReader()
-        .readRun(
-            copies,
-            Math.max(fromOffset, uploaded.offset()),
-            Math.min(MAX_REPLY_BYTES, context.cluster().config().maxSegmentBytes()),
-            run -> callback.accept(createReply(lease, copies, uploaded, run)));
+    long startOffset = Math.max(fromOffset, uploaded.offset());
+    Consumer<Runnable> read =
+        onEnded ->
+            context
+                .copies()
+                .getReader()
+                .readRun(
+                    copies,
+                    startOffset,
+                    (int) Math.min(maxBytes, context.buffers().getPageBytes()),
+                    run -> {
+                      callback.accept(createReply(lease, copies, uploaded, run));
+                      onEnded.run();
+                    });
+    if (copies.stream().anyMatch(copy -> copy.hasEvictedEntries(startOffset))) {
+      journalReads.submit(read);
+    } else {
+      read.accept(() -> {});
+    }
   }
 
   /** Follows the read, which may have found a gap. A disk that could not be read has no vote. */

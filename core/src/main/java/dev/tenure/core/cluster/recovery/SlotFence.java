@@ -9,8 +9,9 @@ import dev.tenure.core.log.EntryWindow;
 import dev.tenure.core.log.LogPoint;
 import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.log.segment.SegmentScan;
+import dev.tenure.core.memory.MemoryBudget;
+import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.model.IncarnationId;
-import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.model.Verdict;
 import dev.tenure.core.port.Cancellable;
 import java.util.Optional;
@@ -24,8 +25,9 @@ import org.slf4j.LoggerFactory;
  * the last as a final segment (R9). If it meets another recoverer's final segment, it adopts that
  * one's end and verdict.
  *
- * <p>A backlog that exceeds the heap is uploaded in parts, before the verdict is known. Such fences
- * run one at a time, and hold one segment at a time. Thread: the log's loop.
+ * <p>A backlog that exceeds the heap is uploaded in parts, before the verdict is known. Each step
+ * that may hold more than a first page runs with the {@link TransferPermit}. Thread: the log's
+ * loop.
  */
 final class SlotFence implements Cancellable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SlotFence.class);
@@ -37,7 +39,7 @@ final class SlotFence implements Cancellable {
   private sealed interface Goal {}
 
   /** To store the entries that are here, or to pass the segments that others have stored. */
-  private record Part(Consumer<LogPoint> onUploaded) implements Goal {}
+  private record Part(Runnable onUploaded) implements Goal {}
 
   private record End(Verdict verdict) implements Goal {}
 
@@ -45,11 +47,13 @@ final class SlotFence implements Cancellable {
   private final IncarnationId incarnation;
   private final EntryWindow entries;
   private final Consumer<Lease.Closure> onFenced;
-  private final TaskLimiter oversizedLimiter;
-  private Goal goal = new Part(_ -> {});
+  private final Consumer<LogPoint> onPassed;
+  private final RecoveryBuffers buffers;
+  private final TransferPermit permit;
+  private final Reservation segmentMemory;
+  private Goal goal = new Part(() -> {});
   private boolean isOversized;
-  private Runnable permitRelease = () -> {};
-  private boolean isCancelled;
+  private boolean needsPermit;
   private LogPoint next = LogPoint.START;
   private long scanStartSlot;
   private long goalStartSlot;
@@ -62,17 +66,22 @@ final class SlotFence implements Cancellable {
   /** The slot whose segment is being encoded or uploaded. */
   private long uploadSlot = NO_UPLOAD;
 
+  /** {@code onPassed} gets each point below which {@code entries} are no longer needed. */
   SlotFence(
-      ClusterContext context,
+      RecoveryContext recoveryContext,
       IncarnationId incarnation,
       EntryWindow entries,
-      TaskLimiter oversizedLimiter,
+      TransferPermit permit,
+      Consumer<LogPoint> onPassed,
       Consumer<Lease.Closure> onFenced) {
-    this.context = context;
+    this.context = recoveryContext.cluster();
+    this.buffers = recoveryContext.buffers();
+    this.segmentMemory = buffers.createReservation();
     this.incarnation = incarnation;
     this.entries = entries;
     this.onFenced = onFenced;
-    this.oversizedLimiter = oversizedLimiter;
+    this.onPassed = onPassed;
+    this.permit = permit;
   }
 
   /**
@@ -80,13 +89,12 @@ final class SlotFence implements Cancellable {
    * and below, every slot below that point was filled by the owner, or has been passed by this
    * fence.
    */
-  void uploadPart(LogPoint uploaded, Consumer<LogPoint> onUploaded) {
+  void uploadPart(LogPoint uploaded, Runnable onUploaded) {
     isOversized = true;
     start(uploaded, new Part(onUploaded));
   }
 
   void endLog(LogPoint uploaded, Verdict verdict) {
-    isOversized |= entries.getWeight() > context.config().heapLogBytes();
     start(uploaded, new End(verdict));
   }
 
@@ -99,6 +107,13 @@ final class SlotFence implements Cancellable {
     next = next.max(uploaded);
     goal = newGoal;
     goalStartSlot = next.slot();
+    onPassed.accept(next);
+    isOversized |= entries.getWeight() > context.config().heapLogBytes();
+    // Without a quorum, nothing bounds what the slots hold.
+    needsPermit =
+        isOversized
+            || entries.getWeight() > buffers.getFirstPageBytes()
+            || goal.equals(new End(Verdict.POSSIBLE_LOSS));
     runWithPermit(
         () -> {
           if (!isOversized) {
@@ -110,9 +125,8 @@ final class SlotFence implements Cancellable {
 
   @Override
   public void cancel() {
-    isCancelled = true;
     stopTransfers();
-    releasePermit();
+    permit.release();
   }
 
   /** Returns the error of the damaged segment that the fence waits for, or null. */
@@ -121,22 +135,12 @@ final class SlotFence implements Cancellable {
   }
 
   private void runWithPermit(Runnable step) {
-    (isOversized ? oversizedLimiter : new TaskLimiter(1))
-        .submit(
-            onEnded -> {
-              if (isCancelled) {
-                onEnded.run();
-              } else {
-                permitRelease = onEnded;
-                step.run();
-              }
-            });
-  }
-
-  private void releasePermit() {
-    Runnable release = permitRelease;
-    permitRelease = () -> {};
-    release.run();
+    if (needsPermit) {
+      permit.acquire(step);
+    } else {
+      permit.release();
+      step.run();
+    }
   }
 
   private void stopTransfers() {
@@ -145,9 +149,9 @@ final class SlotFence implements Cancellable {
   }
 
   private void createSegment() {
-    EntryRun run = entries.getRun(next.offset(), context.config().maxSegmentBytes());
+    EntryRun run = entries.getRun(next.offset(), context.getSegmentLimitBytes());
     boolean isLast = entries.findGap(run.getEndOffset()) == run.getEndOffset();
-    if (goal instanceof Part part && isLast && next.slot() > goalStartSlot) {
+    if (goal instanceof Part part && run.entries().isEmpty()) {
       endPart(part);
       return;
     }
@@ -158,18 +162,20 @@ final class SlotFence implements Cancellable {
             : Segment.Kind.RECOVERED;
     var segment = new Segment(incarnation, next.slot(), kind, run);
     uploadSlot = segment.slot();
+    segmentMemory.resizeTo((long) Segment.ENCODING_COPY_COUNT * run.getWeight());
     context.scheduler().runUrgently(segment::encode, body -> uploadSegment(segment, body));
   }
 
   private void endPart(Part part) {
-    releasePermit();
-    part.onUploaded().accept(next);
+    permit.release();
+    part.onUploaded().run();
   }
 
   private void uploadSegment(Segment segment, byte[] body) {
     if (uploadSlot != segment.slot()) {
       return;
     }
+    segmentMemory.resizeTo(MemoryBudget.getArrayBytes(body.length));
     upload =
         ConditionalWriter.createForRecovery(context.recoveryBucket())
             .write(
@@ -190,17 +196,16 @@ final class SlotFence implements Cancellable {
   private void stopUpload() {
     uploadSlot = NO_UPLOAD;
     upload.cancel();
+    segmentMemory.release();
   }
 
   private void scanSlots() {
     scanStartSlot = next.slot();
     scan =
-        new SegmentScan(
-                context.recoveryBucket(),
-                context.scheduler(),
+        buffers
+            .createScan(
                 incarnation,
                 next,
-                isOversized ? 1 : SegmentScan.MAX_WINDOW,
                 segment -> () -> handleScannedSegment(segment),
                 this::handleScanEnd)
             .start();
@@ -261,13 +266,14 @@ final class SlotFence implements Cancellable {
 
   private void scanAgainAfter(long delayNanos) {
     scan = context.scheduler().schedule(delayNanos, () -> runWithPermit(this::scanSlots));
-    releasePermit();
+    permit.release();
   }
 
   /** Moves past a segment that is in the bucket, and returns whether the log continues. */
   private boolean passSegment(Segment segment) {
     next = segment.getEndPoint();
     damage = null;
+    onPassed.accept(next);
     if (segment.kind() != Segment.Kind.DATA) {
       fenceSlot = Math.min(fenceSlot, segment.slot());
     }
@@ -279,7 +285,7 @@ final class SlotFence implements Cancellable {
     }
     Verdict stored =
         segment.kind() == Segment.Kind.FINAL_COMPLETE ? Verdict.COMPLETE : Verdict.POSSIBLE_LOSS;
-    releasePermit();
+    permit.release();
     onFenced.accept(new Lease.Closure(fenceSlot, segment.slot(), next.offset(), stored));
     return false;
   }

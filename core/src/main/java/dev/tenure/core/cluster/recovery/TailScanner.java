@@ -78,12 +78,11 @@ final class TailScanner {
     }
 
     void start(Runnable onEnded) {
-      new SegmentScan(
-              cluster.recoveryBucket(),
-              cluster.scheduler(),
+      context
+          .buffers()
+          .createScan(
               lease.incarnation(),
               next,
-              cache.getScanWindow(),
               this::prepareSegment,
               end -> {
                 onEnded.run();

@@ -111,7 +111,7 @@ public final class CopyReader {
       LogCopy copy, Extent extent, Consumer<EntryWindow> onRead, Runnable onFailure) {
     int position = extent.startIndex / JournalSectors.BLOCK_PAYLOAD_BYTES * Disk.BLOCK_BYTES;
     int length = JournalSectors.getStoredSize(extent.endIndex) - position;
-    var memory = new Reservation(context.memory().getBudget(), MemoryPurpose.LOG);
+    var memory = new Reservation(context.memory().getBudget(), MemoryPurpose.SEGMENT);
     memory.resizeTo(2L * length);
     Consumer<EntryWindow> onDecoded =
         entries -> {

@@ -26,12 +26,6 @@ import java.util.stream.LongStream;
  * log's loop.
  */
 final class SegmentUploader {
-  /** An encoding holds the content, the compressor's output and the stored bytes. */
-  private static final int ENCODING_COPY_COUNT = 3;
-
-  /** A segment of several entries has at most this part of the memory budget. */
-  private static final int SEGMENT_BUDGET_DIVISOR = 40;
-
   interface Listener {
     void handleUploaded();
 
@@ -84,13 +78,8 @@ final class SegmentUploader {
     this.entries = copy.getEntries();
     this.source = source;
     this.listener = listener;
-    MemoryBudget budget = context.memory().getBudget();
-    this.segmentMemory = new Reservation(budget, MemoryPurpose.LOG);
-    this.maxSegmentBytes =
-        (int)
-            Math.min(
-                context.config().maxSegmentBytes(),
-                budget.getLimitBytes() / SEGMENT_BUDGET_DIVISOR);
+    this.segmentMemory = new Reservation(context.memory().getBudget(), MemoryPurpose.LOG);
+    this.maxSegmentBytes = context.getSegmentLimitBytes();
     this.lastUploadStartNanos = context.getNowNanos();
     this.uploadedThroughMillis = context.scheduler().getWallMillis();
     this.uploadingThroughMillis = uploadedThroughMillis;
@@ -161,7 +150,7 @@ final class SegmentUploader {
     long maxWeight =
         Math.max(
             run.entries().getFirst().getWeight(), Math.min(getUnuploadedBytes(), maxSegmentBytes));
-    segmentMemory.resizeTo(ENCODING_COPY_COUNT * maxWeight);
+    segmentMemory.resizeTo(Segment.ENCODING_COPY_COUNT * maxWeight);
     var segment = new Segment(incarnation, uploaded.slot(), Segment.Kind.DATA, run);
     context.scheduler().runInBackground(() -> EncodedSegment.encode(segment), this::createSegment);
   }

@@ -20,6 +20,9 @@ import java.util.regex.Pattern;
 public record Segment(IncarnationId incarnation, long slot, Kind kind, EntryRun run) {
   public static final String PREFIX = "logs/";
 
+  /** An encoding holds the content, the compressor's output and the stored bytes. */
+  public static final int ENCODING_COPY_COUNT = 3;
+
   private static final Pattern KEY_PATTERN =
       Pattern.compile(PREFIX + "([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})/[0-9]{12}");
   private static final Envelope ENVELOPE = new Envelope("segment", "TNSG", 64 << 20);
@@ -127,6 +130,13 @@ public record Segment(IncarnationId incarnation, long slot, Kind kind, EntryRun 
     var writer = new ByteWriter(Math.toIntExact(getContentSize(slot, run)) + 32);
     run.write(writer.writeUuid(incarnation.value()).writeVarint(slot).writeEnum(kind));
     return writer;
+  }
+
+  /** Returns the size of the largest array that {@link #decode} holds for {@code stored}. */
+  static long getMaxDecodedSize(byte[] stored) {
+    return Math.max(
+        stored.length,
+        Math.min(Envelope.readDeclaredContentSize(stored), ENVELOPE.maxContentBytes()));
   }
 
   /** Throws a {@link MalformedDataException} that names {@code key} if the bytes are damaged. */

@@ -13,18 +13,39 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a log's slots upward, several at a time, and delivers them in order. It probes keys and
  * never uses a listing, which could miss a slot.
+ *
+ * <p>Invariant: the slots after the next one hold at most {@link Buffers#readAheadBytes}. Each is
+ * requested with a size limit, and again with a higher one if its segment exceeds that.
  */
 public final class SegmentScan implements Cancellable {
   /** A partitioned owner fills about 20 slots before it is revoked; one round trip reads them. */
-  public static final int MAX_WINDOW = 24;
+  private static final int MAX_WINDOW = 24;
 
   /** A dead owner has filled one unreported slot at most, and each request costs a connection. */
   private static final int FIRST_WINDOW = 2;
+
+  /** A read holds the stored bytes and the content. */
+  private static final int DECODING_COPY_COUNT = 2;
+
+  /**
+   * The memory of one scan.
+   *
+   * @param readAheadBytes bounds the sum of the segments that are read beside the next one
+   * @param onUsageChanged gets the heap that the segments take which are read and not delivered
+   */
+  public record Buffers(long readAheadBytes, LongConsumer onUsageChanged) {
+    /** Reads one segment at a time, without a reservation. */
+    public static final Buffers SEQUENTIAL = new Buffers(0, _ -> {});
+
+    private static final Buffers FOR_COMMANDS = new Buffers(64 << 20, _ -> {});
+  }
 
   public sealed interface End {}
 
@@ -39,21 +60,32 @@ public final class SegmentScan implements Cancellable {
 
   private record Decoded(Segment segment, BooleanSupplier visit) implements SlotContent {}
 
+  /** A requested slot. {@code byteCount} is its limit until it is read, and then its size. */
+  private static final class SlotRead {
+    long byteCount;
+    boolean isRead;
+    @Nullable SlotContent content;
+
+    SlotRead(long maxBytes) {
+      byteCount = maxBytes;
+    }
+  }
+
   private final BucketClient bucket;
   private final Scheduler scheduler;
   private final IncarnationId incarnation;
-  private final int window;
+  private final Buffers buffers;
   private final Function<Segment, BooleanSupplier> preparer;
   private final Consumer<End> onEnd;
-  private final Map<Long, SlotContent> contentBySlot = new HashMap<>();
+  private final Map<Long, SlotRead> readsBySlot = new HashMap<>();
   private final long firstEndSlot;
   private LogPoint next;
-  private long nextRequestedSlot;
+  private long slotLimitBytes;
   private boolean done;
   private boolean isPaused;
 
   /**
-   * Creates a scan that reads {@code window} slots at a time.
+   * Creates a scan that reads as many slots at a time as fit in {@code buffers}.
    *
    * @param preparer runs in the background. Its result runs on the loop of {@code scheduler}, in
    *     slot order, and tells whether to continue.
@@ -63,18 +95,18 @@ public final class SegmentScan implements Cancellable {
       Scheduler scheduler,
       IncarnationId incarnation,
       LogPoint start,
-      int window,
+      Buffers buffers,
       Function<Segment, BooleanSupplier> preparer,
       Consumer<End> onEnd) {
     this.bucket = bucket;
     this.scheduler = scheduler;
     this.incarnation = incarnation;
-    this.window = window;
+    this.buffers = buffers;
     this.preparer = preparer;
     this.onEnd = onEnd;
     this.next = start;
-    this.firstEndSlot = start.slot() + Math.min(window, FIRST_WINDOW);
-    this.nextRequestedSlot = start.slot();
+    this.firstEndSlot = start.slot() + FIRST_WINDOW;
+    this.slotLimitBytes = Math.max(1, buffers.readAheadBytes() / MAX_WINDOW);
   }
 
   /** A segment that was emptied after the drain is delivered as such, with no entries. */
@@ -90,7 +122,7 @@ public final class SegmentScan implements Cancellable {
             scheduler,
             incarnation,
             start,
-            MAX_WINDOW,
+            Buffers.FOR_COMMANDS,
             segment -> () -> visitor.test(segment),
             onEnd)
         .start();
@@ -104,6 +136,8 @@ public final class SegmentScan implements Cancellable {
   @Override
   public void cancel() {
     done = true;
+    readsBySlot.clear();
+    reportUsage();
   }
 
   /** Delivers no further segment until {@link #resume}. It still reads one window ahead. */
@@ -117,15 +151,72 @@ public final class SegmentScan implements Cancellable {
   }
 
   private void requestSlots() {
-    long endSlot = next.slot() < firstEndSlot ? firstEndSlot : next.slot() + window;
-    while (!done && nextRequestedSlot < endSlot) {
-      long slot = nextRequestedSlot++;
-      bucket.get(
-          Segment.getKey(incarnation, slot),
-          found ->
-              scheduler.runUrgently(
-                  () -> decodeSlot(slot, found), content -> handleSlot(slot, content)));
+    boolean isFirstWindow = next.slot() < firstEndSlot;
+    long endSlot = isFirstWindow ? firstEndSlot : next.slot() + MAX_WINDOW;
+    long limitBytes =
+        isFirstWindow ? Math.max(slotLimitBytes, buffers.readAheadBytes()) : slotLimitBytes;
+    for (long slot = next.slot(); !done && slot < endSlot; slot++) {
+      if (readsBySlot.containsKey(slot)) {
+        continue;
+      }
+      if (slot == next.slot()) {
+        requestSlot(slot, Long.MAX_VALUE);
+      } else if (sumReadAheadBytes() + limitBytes <= buffers.readAheadBytes()) {
+        requestSlot(slot, limitBytes);
+      }
     }
+  }
+
+  private long sumReadAheadBytes() {
+    return readsBySlot.entrySet().stream()
+        .filter(entry -> entry.getKey() > next.slot())
+        .mapToLong(entry -> entry.getValue().byteCount)
+        .sum();
+  }
+
+  private void requestSlot(long slot, long maxBytes) {
+    var read = new SlotRead(maxBytes);
+    readsBySlot.put(slot, read);
+    bucket.getBounded(
+        Segment.getKey(incarnation, slot),
+        maxBytes,
+        found -> handleBody(slot, read, found),
+        size -> handleTooLarge(slot, size));
+  }
+
+  private void handleBody(long slot, SlotRead read, Optional<Found> found) {
+    long size = found.map(stored -> Segment.getMaxDecodedSize(stored.body())).orElse(0L);
+    if (size > read.byteCount && slot > next.slot()) {
+      handleTooLarge(slot, size);
+    } else if (!done) {
+      raiseSlotLimit(size);
+      read.byteCount = size;
+      read.isRead = true;
+      reportUsage();
+      scheduler.runUrgently(
+          () -> decodeSlot(slot, found),
+          content -> {
+            read.content = content;
+            deliverSlots();
+          });
+    }
+  }
+
+  private void handleTooLarge(long slot, long size) {
+    raiseSlotLimit(size);
+    readsBySlot.remove(slot);
+    requestSlots();
+  }
+
+  /** The margin saves repeated reads of segments whose sizes differ slightly. */
+  private void raiseSlotLimit(long size) {
+    slotLimitBytes = Math.max(slotLimitBytes, size + size / 4);
+  }
+
+  private void reportUsage() {
+    long readBytes =
+        readsBySlot.values().stream().mapToLong(read -> read.isRead ? read.byteCount : 0).sum();
+    buffers.onUsageChanged().accept(DECODING_COPY_COUNT * readBytes);
   }
 
   private SlotContent decodeSlot(long slot, Optional<Found> found) {
@@ -143,14 +234,13 @@ public final class SegmentScan implements Cancellable {
     }
   }
 
-  private void handleSlot(long slot, SlotContent content) {
-    contentBySlot.put(slot, content);
-    deliverSlots();
-  }
-
   private void deliverSlots() {
-    while (!done && !isPaused && contentBySlot.containsKey(next.slot())) {
-      switch (contentBySlot.remove(next.slot())) {
+    while (!isPaused
+        && readsBySlot.get(next.slot()) instanceof SlotRead read
+        && read.content instanceof SlotContent content) {
+      readsBySlot.remove(next.slot());
+      reportUsage();
+      switch (content) {
         case FreeSlot freeSlot -> finish(freeSlot);
         case Damaged damaged -> finish(damaged);
         case Decoded(Segment segment, BooleanSupplier visit) -> deliver(segment, visit);
@@ -177,7 +267,7 @@ public final class SegmentScan implements Cancellable {
   }
 
   private void finish(End end) {
-    done = true;
+    cancel();
     onEnd.accept(end);
   }
 }

@@ -41,7 +41,7 @@ record RecoveryProbe(HostContext<?> host, IncarnationId incarnation, BooleanSupp
             host.scheduler(),
             incarnation,
             uploaded,
-            TailProbe.SCAN_WINDOW,
+            SegmentScan.Buffers.SEQUENTIAL,
             _ -> () -> !isCancelled.getAsBoolean(),
             end -> {
               if (end instanceof SegmentScan.Damaged && !isCancelled.getAsBoolean()) {

@@ -24,9 +24,6 @@ record TailProbe(HostContext<?> host, IncarnationId incarnation) {
   /** The time for a disk to supply the tail, before the segments are checked. */
   private static final long SCAN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /** The memory of these segments is not reserved. */
-  static final int SCAN_WINDOW = 1;
-
   /** For the tails of two logs, a later constant overrides an earlier one. */
   enum Finding {
     EMPTY,
@@ -73,7 +70,7 @@ record TailProbe(HostContext<?> host, IncarnationId incarnation) {
             host.scheduler(),
             incarnation,
             closed.floor(),
-            SCAN_WINDOW,
+            SegmentScan.Buffers.SEQUENTIAL,
             segment -> () -> !finding.isComplete() && segment.run().getEndOffset() < endOffset,
             end -> {
               if (!(end instanceof SegmentScan.Stopped)) {

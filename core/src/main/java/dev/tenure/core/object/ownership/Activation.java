@@ -180,6 +180,12 @@ public final class Activation<R extends ResidentObject> {
     }
   }
 
+  private void searchHeadUnlessCancelled() {
+    if (!isCancelled && !ownership.isEnded()) {
+      searchHead();
+    }
+  }
+
   private void searchHead() {
     searchStartNanos = host.scheduler().getMonotonicNanos();
     new HeadSearch(
@@ -264,7 +270,14 @@ public final class Activation<R extends ResidentObject> {
       return;
     }
     IncarnationId owner = stored.head().owner();
-    if (owner == null || owner.equals(ownership.getLog().getIncarnation())) {
+    boolean isOwn = ownership.getLog().getIncarnation().equals(owner);
+    long inlineBytes = isOwn ? 0 : stored.head().manifest().inline().length();
+    if (!ticket.getHeadShare().tryHold(owner, inlineBytes, this::searchHeadUnlessCancelled)) {
+      host.recordEvent("head_dropped_for_memory");
+      isSearching = owner != null && isMember(owner);
+      return;
+    }
+    if (owner == null || isOwn) {
       Head head = stored.head();
       isSearching = false;
       if (owner != null) {

@@ -1,5 +1,6 @@
 package dev.tenure.core.object.ownership;
 
+import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.port.Scheduler;
 import java.util.HashMap;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ActivationQueue {
   /** For each step, on all shards together. */
-  private static final int MAX_RUNNING_COUNT = 32;
+  static final int MAX_RUNNING_COUNT = 32;
 
   private final class Step {
     final long startNanos = scheduler.getMonotonicNanos();
@@ -76,6 +77,7 @@ final class ActivationQueue {
 
   /** One activation's position in the queue. It is at one step at a time. */
   final class Ticket {
+    private final HeadQuota.Share headShare = headQuota.createShare();
     private @Nullable Step step;
     private boolean isUrgent;
     private long readStartNanos = scheduler.getMonotonicNanos();
@@ -112,6 +114,16 @@ final class ActivationQueue {
       }
     }
 
+    HeadQuota.Share getHeadShare() {
+      return headShare;
+    }
+
+    /** Ends an activation. The ticket may serve another. */
+    void release() {
+      leaveStep();
+      headShare.release();
+    }
+
     void leaveStep() {
       Step left = step;
       if (left == null) {
@@ -146,12 +158,18 @@ final class ActivationQueue {
   private final int maxRunningCount;
   private final BooleanSupplier isBucketBacklogged;
   private final Step headReads;
+  private final HeadQuota headQuota;
   private final Map<IncarnationId, Step> takeovers = new HashMap<>();
 
-  ActivationQueue(Scheduler scheduler, int shardCount, BooleanSupplier isBucketBacklogged) {
+  ActivationQueue(
+      Scheduler scheduler,
+      MemoryAccount memory,
+      int shardCount,
+      BooleanSupplier isBucketBacklogged) {
     this.isBucketBacklogged = isBucketBacklogged;
     this.scheduler = scheduler;
     this.headReads = new Step();
+    this.headQuota = new HeadQuota(scheduler, memory, shardCount);
     this.maxRunningCount = Math.ceilDiv(MAX_RUNNING_COUNT, shardCount);
   }
 

@@ -77,6 +77,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
     this.queue =
         new ActivationQueue(
             host.scheduler(),
+            host.node().memory(),
             host.cluster().getLocalPeer().getShardCount(),
             host.urgentStore()::isBacklogged);
     this.schemaRefusals = new ExpiringMap<>(host.scheduler(), SchemaRefusal.LIFETIME);
@@ -298,7 +299,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
     void releaseResources() {
       memory.close();
       memory = new LoadMemory(host, id, MemoryPurpose.LOAD);
-      ticket.leaveStep();
+      ticket.release();
     }
 
     boolean tryCancelSearch() {
@@ -557,7 +558,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
 
     void complete(Location<R> location) {
       lookups.remove(id, this);
-      ticket.leaveStep();
+      ticket.release();
       memory.close();
       searchTimer.cancel();
       answerWaiters(location);

@@ -270,7 +270,9 @@ public final class Takeover {
                 verdict == Verdict.COMPLETE
                         && manifest.getLast().equals(stored.head().manifest().getLast())
                         && manifest.inline().length() + RecordRun.sumLengths(runs)
-                            <= host.config().history().claimInlineBytes()
+                            <= memory
+                                .getBudget()
+                                .limitInlineBytes(host.config().history().claimInlineBytes())
                     ? Optional.of(
                         new TrailingClaim(
                             stored,

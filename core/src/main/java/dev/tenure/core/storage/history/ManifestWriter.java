@@ -58,7 +58,7 @@ public final class ManifestWriter {
    * Appends {@code runs}, which are of one epoch and continue the history.
    *
    * @param state if not null, the state after the last record, to be stored as a snapshot
-   * @param inlineBytes how many bytes of records may stay in the head
+   * @param inlineBytes how many bytes of records may stay in the head, if the node has memory
    */
   public void append(
       List<? extends RunSource> runs,
@@ -78,7 +78,9 @@ public final class ManifestWriter {
                 .add(
                     new Position(last.position().epoch(), base.getLast().sequence() + 1),
                     config.maxEpochCount());
-    if (state == null && RecordRun.sumLengths(pendingRuns) <= inlineBytes) {
+    if (state == null
+        && RecordRun.sumLengths(pendingRuns)
+            <= store.getMemory().getBudget().limitInlineBytes(inlineBytes)) {
       readRuns(
           pendingRuns,
           loaded ->
