@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: each call gets exactly one result, and accepted writes get theirs in the order of
  * the calls. A write keeps its client id and number over all resends, so it is applied once (P6).
- * Writes are sent only after a Welcome, so a socket that is refused has carried none, and all of
- * them run as the principal of the first Welcome.
+ * Calls are sent only after a Welcome, so a socket that is refused has carried none, all of them
+ * run as the principal of the first Welcome, and none counts against the input that an admission
+ * holds.
  *
  * <p>Thread: any single thread. The caller bounds the number of pending calls.
  */
@@ -74,7 +75,6 @@ public final class ClientSession {
   private long intervalMillis;
   private boolean connected;
   private boolean welcomed;
-  private boolean defersControlFrames;
   private boolean hasAnnouncedWrites;
   private boolean writesPaused;
 
@@ -114,7 +114,10 @@ public final class ClientSession {
     if (admitCall(payload, _ -> {}, callback)) {
       var frame = new ClientFrame.Query(nextQueryId++, payload);
       queries.put(frame.id(), new PendingQuery(frame, callback));
-      sendControlFrame(frame);
+      if (welcomed) {
+        controlFrames.add(frame);
+      }
+      requestFlush();
     }
   }
 
@@ -176,17 +179,7 @@ public final class ClientSession {
   public void handleHelloSent() {
     resetSocketState();
     connected = true;
-    queries.values().forEach(query -> controlFrames.add(query.frame()));
     requestFlush();
-  }
-
-  /**
-   * Like {@link #handleHelloSent}, for a standby that has yet to send its Activate. Queries wait
-   * for the Welcome, because a node stops reading a socket that has many unanswered ones.
-   */
-  public void handleStandbyHelloSent() {
-    handleHelloSent();
-    defersControlFrames = true;
   }
 
   /** Reports that the connection has moved to another socket, whose Welcome follows. */
@@ -228,13 +221,10 @@ public final class ClientSession {
     }
     ClientFrame frame = pendingHello;
     pendingHello = null;
-    if (frame == null && (welcomed || !defersControlFrames)) {
+    if (frame == null) {
       frame = controlFrames.poll();
     }
-    if (frame == null
-        && !welcomed
-        && !hasAnnouncedWrites
-        && (hasPendingWrites() || (defersControlFrames && !queries.isEmpty()))) {
+    if (frame == null && !welcomed && !hasAnnouncedWrites && getPendingCallCount() > 0) {
       hasAnnouncedWrites = true;
       frame = new ClientFrame.Ping(0, true);
     }
@@ -397,6 +387,9 @@ public final class ClientSession {
       handleRefusal(new HostError(PRINCIPAL_CHANGED, Outcome.REFUSED, message, 0));
       return false;
     }
+    if (!welcomed) {
+      queries.values().forEach(query -> controlFrames.add(query.frame()));
+    }
     welcomed = true;
     connectedClientId = clientId;
     observePosition(welcome.position());
@@ -500,7 +493,6 @@ public final class ClientSession {
     socketGeneration++;
     connected = false;
     welcomed = false;
-    defersControlFrames = false;
     hasAnnouncedWrites = false;
     writesPaused = false;
     intervalMillis = 0;

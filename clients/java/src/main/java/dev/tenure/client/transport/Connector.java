@@ -251,9 +251,7 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
       }
       replacedUrl = budgetedUrl;
       promoteHedge(
-          socket,
-          "the node is silent or stalled, and " + socket.getNodeUrl() + " answers",
-          session::handleHelloSent);
+          socket, "the node is silent or stalled, and " + socket.getNodeUrl() + " answers");
       if (!socket.equals(primary)) {
         return;
       }
@@ -316,7 +314,7 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
     if (socket.equals(hedge)) {
       replaceHedge(socket, 0);
     } else if (hedge != null) {
-      promoteHedge(hedge, reason, session::handleStandbyHelloSent);
+      promoteHedge(hedge, reason);
     } else if (!isAwaitingAnswer(socket)
         && environment.getMonotonicNanos() - lastWriteNanos > IDLE_NANOS) {
       closeSockets();
@@ -436,14 +434,14 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
     session.handleFrame(new ServerFrame.Close(isTransient ? error.withRetryAfterMillis(1) : error));
   }
 
-  private void promoteHedge(FrameSocket socket, String reason, Runnable reportHelloSent) {
+  private void promoteHedge(FrameSocket socket, String reason) {
     hedge = null;
     closeSockets();
     primary = socket;
     session.handleDisconnected(reason);
     // A listener may have closed the session.
     if (socket.isOpen()) {
-      reportHelloSent.run();
+      session.handleHelloSent();
       repeatRefreshOnNewPrimary();
     }
   }
