@@ -1487,6 +1487,9 @@ test('a navigation in the handler of a revocation does not cancel the erasure', 
 
 test('a disconnected tab does not save a revoked mirror again, and an admitted one does', async () => {
   const disconnected = await openStaleTab();
+  browser.network.setOnline(false);
+  await browser.waitUntil(() => disconnected.client.status === 'connecting');
+  browser.network.setOnline(true);
   const tab = await openSyncedTab();
   browser.object.setRefusal('first', 'forbidden');
   await browser.waitUntil(() => tab.client.status === 'closed');

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * client's positions are checked (R15) are held, so that none of a diverged client runs.
  *
  * <p>Thread: the object's shard. Turns read the attachment, the principal and {@link #isEnded}, and
- * set the connection id.
+ * set the connection id and {@code lastNumberAtOpen}.
  */
 public final class Session implements SessionInput {
   public static final HostError REPLACED =
@@ -59,6 +59,7 @@ public final class Session implements SessionInput {
 
   private volatile Principal principal;
   private volatile long connectionId;
+  private volatile long lastNumberAtOpen;
   private @Nullable LongConsumer activationCallback;
   private @Nullable Runnable endListener;
   private ConnectionState state = ConnectionState.INITIAL;
@@ -76,8 +77,11 @@ public final class Session implements SessionInput {
   private boolean hasEndedSubscription;
   private volatile boolean isEnded;
 
-  /** After a Retry, the Sends above this number are dropped until it arrives again. */
+  /** After a full mailbox, the Sends above this number are dropped until it arrives again. */
   private long resendNumber = Long.MAX_VALUE;
+
+  /** The last number that a turn has asked for. It outlives the turns' runtime. */
+  private long requestedNumber;
 
   Session(
       SessionTable table,
@@ -296,8 +300,15 @@ public final class Session implements SessionInput {
   }
 
   public void requestResend(long number) {
-    var retry = new ServerFrame.Retry(number, RETRY_AFTER_MILLIS, ErrorCode.OVERLOADED.getCode());
-    writer.sendFrame(retry, 0);
+    requestedNumber = number;
+    sendRetry(number);
+  }
+
+  /** Asks for the Send {@code expectedNumber} once, however many later ones have arrived. */
+  public void reportGap(long expectedNumber) {
+    if (expectedNumber != requestedNumber) {
+      requestResend(expectedNumber);
+    }
   }
 
   /** Closes the socket after the output that is already queued. */
@@ -335,6 +346,15 @@ public final class Session implements SessionInput {
     this.connectionId = connectionId;
   }
 
+  /** Returns the client's last applied Send as of this socket's open, or 0. */
+  public long getLastNumberAtOpen() {
+    return lastNumberAtOpen;
+  }
+
+  public void setLastNumberAtOpen(long number) {
+    lastNumberAtOpen = number;
+  }
+
   public String getClientId() {
     return Objects.requireNonNull(clientId, "a plain socket has no client id");
   }
@@ -365,6 +385,11 @@ public final class Session implements SessionInput {
 
   /** Sends a frame that has passed the output gate. */
   public void sendFrame(ServerFrame frame, int payloadBytes) {
+    // The client does not repeat a refused Send whose earlier copy is answered.
+    if ((frame instanceof ServerFrame.Confirm confirm && confirm.number() == resendNumber)
+        || (frame instanceof ServerFrame.Reject reject && reject.number() == resendNumber)) {
+      resendNumber++;
+    }
     writer.sendFrame(frame, payloadBytes);
   }
 
@@ -428,8 +453,13 @@ public final class Session implements SessionInput {
       resendNumber = Long.MAX_VALUE;
     } else {
       resendNumber = send.number();
-      requestResend(resendNumber);
+      sendRetry(resendNumber);
     }
+  }
+
+  private void sendRetry(long number) {
+    var retry = new ServerFrame.Retry(number, RETRY_AFTER_MILLIS, ErrorCode.OVERLOADED.getCode());
+    writer.sendFrame(retry, 0);
   }
 
   /** The gateway's reservation does not cover {@code frame}, because it may be another node's. */

@@ -136,7 +136,7 @@ class RevocationTest {
 
   @ParameterizedTest
   @CsvSource({
-    "close;put secret 1;broadcast m;broadcast-to viewer m, Confirm Close",
+    "close;put secret 1;broadcast m;broadcast-to viewer m, State Confirm Close",
     "put secret 1;broadcast m;close, Change Message Confirm Close",
     "unsubscribe secret;put secret 1, State Confirm",
     "put secret 1;unsubscribe secret, Change State Confirm",

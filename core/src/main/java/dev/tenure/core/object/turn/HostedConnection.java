@@ -70,7 +70,6 @@ final class HostedConnection implements Connection {
   private boolean isResumable;
   private boolean needsSnapshot;
   private boolean isChangeLogged;
-  private long requestedResendNumber;
   private boolean hasSentMessage;
 
   /** Null unless the connection waits for its admission. */
@@ -136,6 +135,13 @@ final class HostedConnection implements Connection {
       Session target = session;
       pendingClose = new Effect.Closing(target, () -> target.close(code, reason));
       Effect leave = _ -> target.leaveFanOut();
+      if (isChangeLogged) {
+        // The sender's Confirm follows, which on a live subscription implies all earlier Changes.
+        Position position = runtime.getPosition();
+        for (String prefix : committedState.prefixes()) {
+          runtime.getTransaction().addRestriction(_ -> target.unsubscribe(prefix, position));
+        }
+      }
       runtime.getTransaction().addRestriction(leave);
       runtime.getTransaction().addOutput(leave, 0);
       if (isResumable) {
@@ -269,7 +275,6 @@ final class HostedConnection implements Connection {
   void moveTo(Session successor, HandlerTransaction transaction) {
     session = successor;
     runtime.emit(actor -> actor.updateScriptPrincipal(successor));
-    requestedResendNumber = 0;
     needsSnapshot = true;
     joinTransaction(transaction);
   }
@@ -349,13 +354,6 @@ final class HostedConnection implements Connection {
     isCloseCommitted = true;
     Session target = session;
     runtime.emit(new Effect.Closing(target, () -> target.fail(refusal.error())));
-  }
-
-  /** Returns true once for each {@code number}, so that one gap causes one Retry. */
-  boolean markResendRequested(long number) {
-    boolean isNew = requestedResendNumber != number;
-    requestedResendNumber = number;
-    return isNew;
   }
 
   /** Runs after the transaction's record is applied, so that a new subscription includes it. */

@@ -8,6 +8,7 @@ import dev.tenure.core.session.SavedConnection;
 import dev.tenure.core.session.Session;
 import dev.tenure.core.session.SessionEnd;
 import dev.tenure.core.storage.history.ConnectionMarks;
+import dev.tenure.core.storage.state.ClientWindow;
 import dev.tenure.core.storage.state.Deduplication;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
@@ -33,9 +34,6 @@ public record OpenWork(
     long movedConnectionId,
     long resendAgeMillis)
     implements Work {
-  /** A client that resends for longer than this may have outlived its deduplication state. */
-  private static final long MAX_SAFE_RESEND_AGE_MILLIS = Deduplication.LIFETIME_MILLIS / 2;
-
   private static final long RETRY_AFTER_MILLIS = 100;
 
   @Override
@@ -47,7 +45,14 @@ public record OpenWork(
   public void run(ObjectRuntime runtime) {
     HostedConnection earlier = findEarlierConnection(runtime);
     Resumption resumption = Resumption.resolve(runtime, session, savedState, resendAgeMillis > 0);
-    Refusal refusal = findRefusal(runtime, earlier, resumption);
+    ClientWindow window =
+        session.isPlain()
+            ? null
+            : runtime.getState().getClient(session.getPrincipal().name(), session.getClientId());
+    if (window != null) {
+      session.setLastNumberAtOpen(window.getLastNumber());
+    }
+    Refusal refusal = findRefusal(earlier, resumption, window != null);
     var mark = new ConnectionMarks.Mark(session.getId(), session.isPlain());
     if (refusal != null) {
       refuse(runtime, refusal);
@@ -98,10 +103,8 @@ public record OpenWork(
   }
 
   private @Nullable Refusal findRefusal(
-      ObjectRuntime runtime, @Nullable HostedConnection earlier, Resumption resumption) {
-    if (resendAgeMillis > MAX_SAFE_RESEND_AGE_MILLIS
-        && runtime.getState().getClient(session.getPrincipal().name(), session.getClientId())
-            == null) {
+      @Nullable HostedConnection earlier, Resumption resumption, boolean isClientKnown) {
+    if (resendAgeMillis > Deduplication.MAX_SAFE_RESEND_AGE_MILLIS && !isClientKnown) {
       String message = "the unconfirmed messages are too old to be deduplicated";
       return Refusal.of(ErrorCode.DEDUPLICATION_EXPIRED, message);
     }

@@ -43,11 +43,7 @@ public record SendWork(Session session, ClientFrame.Send send) implements Work {
     Principal principal = session.getPrincipal();
     ClientWindow window = runtime.getState().getClient(principal.name(), session.getClientId());
     long lastNumber =
-        window == null
-            ? runtime
-                .getAppliedBeforeDeletion()
-                .getLastNumber(principal.name(), session.getClientId())
-            : window.getLastNumber();
+        window == null ? findLastNumberWithoutWindow(runtime) : window.getLastNumber();
     long answeredNumber = Math.max(lastNumber, send.confirmedThrough());
     if (send.isShared() && window != null && send.number() <= getDroppedThrough(window)) {
       reportDroppedOutcome(runtime);
@@ -55,12 +51,9 @@ public record SendWork(Session session, ClientFrame.Send send) implements Work {
       repeatOutcome(runtime, connection, window == null ? null : window.getOutcome(send.number()));
     } else if (send.number() - answeredNumber > 1) {
       long expectedNumber = answeredNumber + 1;
-      if (connection.markResendRequested(expectedNumber)) {
-        runtime.emit(_ -> session.requestResend(expectedNumber));
-      }
+      runtime.emit(_ -> session.reportGap(expectedNumber));
     } else if (window != null && isFull(runtime, window, principal)) {
       // The Retry follows every earlier answer, so the resend confirms them.
-      connection.markResendRequested(send.number());
       runtime.emit(_ -> session.requestResend(send.number()));
     } else if (window == null && runtime.refusesNewClients(principal)) {
       connection.fail(runtime.createFullStateRefusal());
@@ -82,6 +75,14 @@ public record SendWork(Session session, ClientFrame.Send send) implements Work {
   @Override
   public byte[] getPayload() {
     return send.payload();
+  }
+
+  /** Any record may have expired the window since the socket's age of resends was checked. */
+  private long findLastNumberWithoutWindow(ObjectRuntime runtime) {
+    String principalName = session.getPrincipal().name();
+    return Math.max(
+        session.getLastNumberAtOpen(),
+        runtime.getAppliedBeforeDeletion().getLastNumber(principalName, session.getClientId()));
   }
 
   /** A principal that may add no client has one unconfirmed Send for each of its clients. */

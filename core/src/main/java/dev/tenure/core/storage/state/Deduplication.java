@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Deduplication {
   public static final long LIFETIME_MILLIS = Limits.DEDUPLICATION_LIFETIME.toMillis();
+
+  /** A client that resends for longer than this may have outlived its deduplication state. */
+  public static final long MAX_SAFE_RESEND_AGE_MILLIS = LIFETIME_MILLIS / 2;
+
   private static final long PERIOD_MILLIS = Duration.ofHours(1).toMillis();
   private static final long LIFETIME_PERIODS = LIFETIME_MILLIS / PERIOD_MILLIS;
 

@@ -133,6 +133,22 @@ final class SessionRoutingTest {
   }
 
   @Test
+  void forwardsTheNextSendAfterARetryForOneThatIsThenConfirmed() {
+    FakeClient client = openAttachedClient();
+    object.isAnswering = false;
+    client.sendWrites(1, 1);
+    fleet.runUntil(() -> object.receivedNumbers.size() == 1);
+    object.broadcast(new ServerFrame.Retry(1, 100, ErrorCode.OVERLOADED.getCode()));
+    object.broadcast(new ServerFrame.Confirm(1, new Position(1, 1), new byte[0]));
+    fleet.runUntil(() -> client.getConfirmedNumbers().size() == 1);
+
+    client.sendWrites(2, 3);
+    fleet.runFor(Duration.ofSeconds(1));
+
+    assertThat(object.receivedNumbers).isEqualTo(getNumbers(1, 3));
+  }
+
+  @Test
   void holdsAnEphemeralFrameUntilOtherOutputOrItsDelay() {
     FakeClient client = openAttachedClient();
     var cursor = new ServerFrame.EphemeralFrom(7, "cursor", new byte[16]);
