@@ -61,6 +61,7 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
   /** Rerouting a revoked node's clients occupies the loop, so it starts after the seals. */
   private static final long SEAL_PRIORITY_NANOS = ClusterContext.TICK_NANOS / 10;
 
+  private static final long LISTING_TIMEOUT_NANOS = 10 * ClusterContext.TICK_NANOS;
   private static final int TICKS_PER_GARBAGE_COLLECTION = 10;
 
   /** The parts that need the journal's content. */
@@ -431,6 +432,7 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
     }
     loaded.recovery().tick();
     updateHealth(loaded.health());
+    updateBucketAccess(loaded.follower());
     loaded.copies().tick();
     shards.reportProgress();
     shards.setWithdrawn(getImpairment() != null);
@@ -453,6 +455,15 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
       endIncarnation(log);
       startIncarnation(createIncarnationId());
     }
+  }
+
+  /** Only a withdrawal shows that the other nodes have the bucket, and can replace a follower. */
+  private void updateBucketAccess(Follower follower) {
+    boolean isWithdrawn = getImpairment() == Impairment.BUCKET;
+    if (isWithdrawn) {
+      membership.refreshIfOlderThan(LISTING_TIMEOUT_NANOS);
+    }
+    follower.setLacksBucket(isWithdrawn && membership.isListingSlowerThan(LISTING_TIMEOUT_NANOS));
   }
 
   private void advanceLeaving(Roles loaded, Runnable onDone) {

@@ -5,6 +5,7 @@ import dev.tenure.core.object.model.TypeOptions;
 import dev.tenure.simulation.check.Checker;
 import dev.tenure.simulation.fault.FaultInjector;
 import dev.tenure.simulation.fault.LastingFault;
+import dev.tenure.simulation.fault.RestartsBesideBucketLoss;
 import dev.tenure.simulation.fleet.Fleet;
 import dev.tenure.simulation.fleet.SimulationConfigs;
 import dev.tenure.simulation.port.BucketFaults;
@@ -31,6 +32,7 @@ public final class SeedRun {
   private static final int MAX_NODE_COUNT = 9;
   private static final double BEYOND_BUDGET_SHARE = 0.2;
   private static final double LASTING_FAULT_SHARE = 0.2;
+  private static final double BUCKET_LOSS_SHARE = 0.15;
 
   /** Longer than all faults together, so that no recovery within the budget gives up. */
   private static final Duration LONG_GRACE = Duration.ofMinutes(3);
@@ -60,7 +62,7 @@ public final class SeedRun {
     var world = new World(seed, traceOutput);
     Throwable failure = null;
     try {
-      runPhases(world, drawCpuUtilization(seed), seed >= FIRST_SCRIPT_SEED);
+      runPhases(world, seed);
     } catch (AssertionError | RuntimeException e) {
       failure = e;
     }
@@ -78,7 +80,8 @@ public final class SeedRun {
     return Math.max(0, new SplittableRandom(~seed).nextDouble(-0.5, 1));
   }
 
-  private static void runPhases(World world, double cpuUtilization, boolean runsScript) {
+  private static void runPhases(World world, long seed) {
+    boolean runsScript = seed >= FIRST_SCRIPT_SEED;
     boolean isBeyondBudget = world.drawChance(BEYOND_BUDGET_SHARE);
     CoreConfig config =
         SimulationConfigs.drawConfig(world, isBeyondBudget ? SHORT_GRACE : LONG_GRACE);
@@ -92,15 +95,20 @@ public final class SeedRun {
       checker.getBudget().allowLoss();
     }
     fleet.setShardCounts(SHARD_COUNTS);
-    fleet.setCpuUtilization(cpuUtilization);
+    fleet.setCpuUtilization(drawCpuUtilization(seed));
     fleet.setMemoryBudgetBytes(world.drawElement(List.of(512L << 10, 2L << 20, 1L << 30)));
     addNodes(fleet);
     var workload = new Workload(fleet, checker);
     if (runsScript) {
       workload.restrictToScriptCommands();
     }
-    if (!isBeyondBudget && fleet.getNodes().size() >= 3 && world.drawChance(LASTING_FAULT_SHARE)) {
+    boolean allowsLastingFault = !isBeyondBudget && fleet.getNodes().size() >= 3;
+    if (allowsLastingFault && world.drawChance(LASTING_FAULT_SHARE)) {
       runWithLastingFault(cluster, workload);
+      return;
+    }
+    if (allowsLastingFault && new SplittableRandom(seed).nextDouble() < BUCKET_LOSS_SHARE) {
+      runWithBucketLoss(cluster, workload);
       return;
     }
     var injector = new FaultInjector(fleet, checker, isBeyondBudget);
@@ -131,6 +139,28 @@ public final class SeedRun {
     fleet.runFor(Duration.ofSeconds(world.getRandom().nextInt(8, 20)));
     workload.finish(() -> ANSWER_TIMEOUT.plus(cluster.getRecoveryTimeout()));
     endFault.run();
+    cluster.checkQuiescence(true);
+  }
+
+  /**
+   * The running disks must suffice for every recovery while a node still lacks the bucket. If that
+   * node can admit no recoverer, the log must outwait the grace period without a declared loss.
+   */
+  private static void runWithBucketLoss(SimulatedCluster cluster, Workload workload) {
+    Fleet fleet = cluster.getFleet();
+    workload.start();
+    cluster.waitUntilSettled();
+    fleet.runFor(Duration.ofNanos(fleet.getWorld().drawNanos(10, 5000)));
+    var faults = new RestartsBesideBucketLoss(fleet, cluster.getChecker());
+    Runnable endBucketLoss = faults.injectFaults();
+    fleet.runFor(Duration.ofSeconds(1));
+    if (faults.mayBlockRecovery()) {
+      workload.stop();
+      fleet.runFor(LONG_GRACE.plus(cluster.getRecoveryTimeout()));
+      endBucketLoss.run();
+    }
+    workload.finish(() -> ANSWER_TIMEOUT.plus(cluster.getRecoveryTimeout()));
+    endBucketLoss.run();
     cluster.checkQuiescence(true);
   }
 

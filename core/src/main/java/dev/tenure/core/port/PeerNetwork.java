@@ -50,6 +50,12 @@ public interface PeerNetwork {
      * on it. The kernel does that for a stopped process.
      */
     boolean isUnanswered();
+
+    /**
+     * Whether the peer has proved its certificate on the latest connection, and has not authorized
+     * this process. A node without the bucket does that to a process that has started since.
+     */
+    boolean isAuthorizationPending();
   }
 
   interface Listener {

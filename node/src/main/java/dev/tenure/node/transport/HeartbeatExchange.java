@@ -34,6 +34,8 @@ final class HeartbeatExchange {
   private volatile boolean replied;
   private volatile boolean refused;
   private volatile boolean unanswered;
+  private volatile boolean isAuthorizationPending;
+  private PeerConnector.Stage stage = PeerConnector.Stage.CONNECTING;
   private @Nullable Future<?> ticker;
   private @Nullable Channel channel;
   private boolean connecting;
@@ -92,6 +94,10 @@ final class HeartbeatExchange {
     return unanswered;
   }
 
+  boolean isAuthorizationPending() {
+    return isAuthorizationPending;
+  }
+
   private void handleTick() {
     silentTickCount.incrementAndGet();
     if (channel == null) {
@@ -109,19 +115,27 @@ final class HeartbeatExchange {
   private void connect() {
     if (!connecting && !stopped && !eventLoop.isShuttingDown()) {
       connecting = true;
+      stage = PeerConnector.Stage.CONNECTING;
       connector.connect(
           Address.LOG_LOOP_INDEX,
           Address.ofLog(peer),
           Purpose.HEARTBEAT,
           eventLoop,
-          isWaiting -> unanswered = isWaiting,
+          this::handleStage,
           this::handleConnectResult);
     }
+  }
+
+  private void handleStage(PeerConnector.Stage reached) {
+    stage = reached;
+    unanswered = reached == PeerConnector.Stage.AWAITING_PREAMBLE;
   }
 
   private void handleConnectResult(PeerConnector.Result result) {
     connecting = false;
     unanswered = false;
+    isAuthorizationPending =
+        result instanceof PeerConnector.Failed && stage == PeerConnector.Stage.AUTHORIZING;
     switch (result) {
       case PeerConnector.Connected(Channel connected, _) when stopped ->
           PeerChannels.abortChannel(connected);

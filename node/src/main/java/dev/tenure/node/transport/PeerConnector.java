@@ -39,6 +39,15 @@ final class PeerConnector {
   private final Peer localPeer;
   private final AtomicLong connectionCount = new AtomicLong();
 
+  enum Stage {
+    CONNECTING,
+    /** TCP has connected. */
+    AWAITING_PREAMBLE,
+    AUTHENTICATING,
+    /** The peer has proved its fingerprint. */
+    AUTHORIZING
+  }
+
   sealed interface Result {}
 
   record Connected(Channel channel, int protocolVersion) implements Result {}
@@ -60,18 +69,18 @@ final class PeerConnector {
     connect(sourceLoopIndex, target, purpose, eventLoop, _ -> {}, callback);
   }
 
-  /** {@code onWaiting} gets true when TCP connects, and false when the peer first answers. */
+  /** {@code onStage} gets each stage after the first. */
   void connect(
       int sourceLoopIndex,
       Address target,
       Purpose purpose,
       EventLoop eventLoop,
-      Consumer<Boolean> onWaiting,
+      Consumer<Stage> onStage,
       Consumer<Result> callback) {
     var hello =
         new Hello(new Address(localPeer, sourceLoopIndex), connectionCount.incrementAndGet());
     eventLoop.execute(
-        () -> new Attempt(target, purpose, hello, eventLoop, onWaiting, callback).start());
+        () -> new Attempt(target, purpose, hello, eventLoop, onStage, callback).start());
   }
 
   private final class Attempt extends ChannelInboundHandlerAdapter {
@@ -80,7 +89,7 @@ final class PeerConnector {
     private final Purpose purpose;
     private final Hello hello;
     private final EventLoop eventLoop;
-    private final Consumer<Boolean> onWaiting;
+    private final Consumer<Stage> onStage;
     private final Consumer<Result> callback;
     private @Nullable Future<?> timeout;
     private @Nullable Channel channel;
@@ -93,9 +102,9 @@ final class PeerConnector {
         Purpose purpose,
         Hello hello,
         EventLoop eventLoop,
-        Consumer<Boolean> onWaiting,
+        Consumer<Stage> onStage,
         Consumer<Result> callback) {
-      this.onWaiting = onWaiting;
+      this.onStage = onStage;
       this.peer = target.peer();
       this.loopIndex = target.loopIndex();
       this.purpose = purpose;
@@ -159,7 +168,7 @@ final class PeerConnector {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-      onWaiting.accept(true);
+      onStage.accept(Stage.AWAITING_PREAMBLE);
       PeerChannels.configureSocket(context.channel());
       context.pipeline().addFirst(new Preamble.Decoder());
       var _ =
@@ -169,7 +178,7 @@ final class PeerConnector {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) throws IOException {
       if (message instanceof Preamble reply) {
-        onWaiting.accept(false);
+        onStage.accept(Stage.AUTHENTICATING);
         reply.checkVersion();
         protocolVersion = reply.version();
         context
@@ -188,6 +197,7 @@ final class PeerConnector {
         SslHandler tls = context.pipeline().get(SslHandler.class);
         if (ProcessCertificate.getPeerFingerprint(tls).equals(peer.fingerprint())) {
           helloSent = true;
+          onStage.accept(Stage.AUTHORIZING);
           var _ = context.writeAndFlush(FrameCodec.Batch.of(hello.encode()));
         } else {
           complete(new Failed(true, "another process answers at this address"));

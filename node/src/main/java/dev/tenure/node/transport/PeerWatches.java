@@ -70,6 +70,11 @@ final class PeerWatches {
           }
 
           @Override
+          public boolean isAuthorizationPending() {
+            return shared.exchange().isAuthorizationPending();
+          }
+
+          @Override
           public void cancel() {
             if (shared.watches().remove(this) && shared.watches().isEmpty()) {
               exchanges.remove(peer);

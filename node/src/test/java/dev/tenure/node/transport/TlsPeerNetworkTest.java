@@ -147,6 +147,22 @@ class TlsPeerNetworkTest {
   }
 
   @Test
+  void reportsThatARunningPeerHasNotAuthorizedThisProcess() {
+    receiver.authorizing = false;
+    PeerNetwork.Watch watch = sender.startWatch(receiver.peer);
+    while (!watch.isAuthorizationPending()) {
+      Thread.onSpinWait();
+    }
+    assertThat(watch.hasReplied()).isFalse();
+
+    receiver.authorizing = true;
+    while (!watch.hasReplied()) {
+      Thread.onSpinWait();
+    }
+    assertThat(watch.isAuthorizationPending()).isFalse();
+  }
+
+  @Test
   void reportsLossAndRefusalWhenAWatchedPeerEnds() throws InterruptedException {
     PeerNetwork.Watch watch = sender.startWatch(receiver.peer);
     sender.sendFrame(receiver.peer, Lane.INTERACTIVE, new byte[] {1});

@@ -68,6 +68,11 @@ final class Heartbeat {
       }
 
       @Override
+      public boolean isAuthorizationPending() {
+        return isObserved(Reachability.REACHABLE) && source.unauthorizedTargets.contains(target);
+      }
+
+      @Override
       public void cancel() {
         if (!isCancelled && --watchCount == 0) {
           onLastWatchCancelled.run();

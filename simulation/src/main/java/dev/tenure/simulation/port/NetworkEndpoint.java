@@ -1,5 +1,7 @@
 package dev.tenure.simulation.port;
 
+import java.util.Set;
+import java.util.HashSet;
 import dev.tenure.core.model.Address;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.peer.Service;
@@ -24,6 +26,9 @@ public final class NetworkEndpoint implements PeerNetwork {
   final Peer peer;
   final SimulatedProcess process;
   boolean isFrozen;
+
+  /** The processes that have not authorized this one's latest connection to them. */
+  final Set<NetworkEndpoint> unauthorizedTargets = new HashSet<>();
 
   private final World world;
   private final SimulatedNetwork network;

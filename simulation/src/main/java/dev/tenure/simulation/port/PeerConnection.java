@@ -123,6 +123,7 @@ final class PeerConnection {
 
   private void authorize() {
     state = State.AUTHORIZING;
+    source.unauthorizedTargets.add(target);
     startStallTimeout();
     target.notifyListener(
         network.drawLatencyNanos(),
@@ -135,6 +136,7 @@ final class PeerConnection {
       close(false);
     } else if (state == State.AUTHORIZING) {
       state = State.OPEN;
+      source.unauthorizedTargets.remove(target);
       scheduleDelivery();
     }
   }

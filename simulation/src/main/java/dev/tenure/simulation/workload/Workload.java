@@ -93,12 +93,17 @@ public final class Workload {
     }
   }
 
+  /** Starts no further call. */
+  public void stop() {
+    timer.cancel();
+  }
+
   /**
    * Stops the traffic. Within one {@code timeout}, every call must have its answer, every client
    * and every object must serve a new request, and every mirror must be current.
    */
   public void finish(Supplier<Duration> timeout) {
-    timer.cancel();
+    stop();
     long startNanos = world.getNowNanos();
     var conditions = new LinkedHashMap<String, BooleanSupplier>();
     for (int index = 0; index < objectCount; index++) {

@@ -43,6 +43,10 @@ public final class FailureDetector {
       return heartbeats.isRefused();
     }
 
+    public boolean isAuthorizationPending() {
+      return heartbeats.isAuthorizationPending();
+    }
+
     /** Returns the current timeout as a multiple of the initial one. */
     public double getTimeoutCount() {
       return timeout.getNanos() / context.config().suspicionTimeout().toNanos();

@@ -1,5 +1,6 @@
 package dev.tenure.core.cluster.membership;
 
+import java.util.Optional;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.BucketGuard;
@@ -42,10 +43,13 @@ public final class Membership {
    */
   private static final int MEMBERS_PER_LIST_INTERVAL = 30;
 
+  private record DiskHolder(Peer peer, long admittedNanos) {}
+
   private final ClusterContext context;
   private final LeaseDirectory leases;
   private final Runnable onChanged;
   private final ArrayDeque<Long> authorizationStartNanos = new ArrayDeque<>();
+  private final Map<UUID, DiskHolder> diskHolders = new HashMap<>();
   private Map<String, Member> membersByKey = Map.of();
   private List<Member> listedOldestFirst = List.of();
   private List<Member> listedMembers = List.of();
@@ -59,6 +63,9 @@ public final class Membership {
   private boolean refreshRequested;
   private long lastListStartNanos;
 
+  /** When the listing started that the members are from. */
+  private long listedNanos;
+
   /** When a member of another zone was last active or newly listed; null once that zone is gone. */
   private @Nullable Long otherZoneSeenNanos;
 
@@ -67,6 +74,7 @@ public final class Membership {
     this.leases = leases;
     this.onChanged = onChanged;
     this.lastListStartNanos = context.getNowNanos() - MIN_LIST_INTERVAL_NANOS;
+    this.listedNanos = lastListStartNanos;
     leases.addStateListener(_ -> updateActiveMembers());
   }
 
@@ -106,6 +114,15 @@ public final class Membership {
     return activeMembers;
   }
 
+  public boolean hasActiveMember(UUID diskId) {
+    return activeMembers.stream().anyMatch(member -> member.peer().diskId().equals(diskId));
+  }
+
+  /** Returns when the last completed listing started. */
+  public long getListedNanos() {
+    return listedNanos;
+  }
+
   /**
    * Whether a node may be running in another zone (R1). A revocation does not disprove it, because
    * a node that is only unreachable rejoins with a new key. It takes a listing that starts a lease
@@ -134,19 +151,29 @@ public final class Membership {
         .map(Member::peer)
         .filter(peer -> peer.diskId().equals(formerPeer.diskId()))
         .findAny()
+        .or(() -> findDiskHolder(formerPeer.diskId()))
         .orElse(formerPeer);
+  }
+
+  /**
+   * Finds and authorizes {@code peer} without a member key, for a revocation timeout. The caller
+   * has read it from the claim of a disk that a recovery needs.
+   */
+  public void admitDiskHolder(Peer peer) {
+    diskHolders.values().removeIf(this::isExpired);
+    diskHolders.put(peer.diskId(), new DiskHolder(peer, context.getNowNanos()));
   }
 
   /** Accepts a process only if the bucket publishes its descriptor, fingerprint included. */
   public void authorizePeer(Peer peer, Consumer<Boolean> onDecision) {
-    if (listedPeers.contains(peer) || nextListingCallbacks.size() >= MAX_WAITING_PEERS) {
-      onDecision.accept(listedPeers.contains(peer));
+    if (isPublished(peer) || nextListingCallbacks.size() >= MAX_WAITING_PEERS) {
+      onDecision.accept(isPublished(peer));
     } else {
       authorizationStartNanos.add(context.getNowNanos());
       refresh(
           () -> {
             authorizationStartNanos.removeFirst();
-            onDecision.accept(listedPeers.contains(peer));
+            onDecision.accept(isPublished(peer));
           });
     }
   }
@@ -155,6 +182,11 @@ public final class Membership {
   public boolean isAuthorizationOlderThan(Duration duration) {
     return !authorizationStartNanos.isEmpty()
         && context.getNowNanos() - authorizationStartNanos.getFirst() > duration.toNanos();
+  }
+
+  /** Whether the current listing has taken longer than {@code durationNanos}. */
+  public boolean isListingSlowerThan(long durationNanos) {
+    return listing && context.getNowNanos() - lastListStartNanos > durationNanos;
   }
 
   /** Lists again unless the last listing started less than {@code maxAgeNanos} ago. */
@@ -171,6 +203,20 @@ public final class Membership {
     if (!listing) {
       scheduleListing();
     }
+  }
+
+  private boolean isPublished(Peer peer) {
+    return listedPeers.contains(peer) || findDiskHolder(peer.diskId()).equals(Optional.of(peer));
+  }
+
+  private Optional<Peer> findDiskHolder(UUID diskId) {
+    return Optional.ofNullable(diskHolders.get(diskId))
+        .filter(holder -> !isExpired(holder))
+        .map(DiskHolder::peer);
+  }
+
+  private boolean isExpired(DiskHolder holder) {
+    return context.getNowNanos() - holder.admittedNanos() > context.config().getRevocationNanos();
   }
 
   private static boolean isRevoked(String leaseKey, byte[] stored) {
@@ -230,6 +276,7 @@ public final class Membership {
       }
     }
     membersByKey = parsed;
+    listedNanos = startNanos;
     if (!members.equals(listedOldestFirst)) {
       listedOldestFirst = members;
       listedMembers =

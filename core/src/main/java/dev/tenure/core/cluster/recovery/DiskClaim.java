@@ -26,7 +26,7 @@ record DiskClaim(Member member, long counter) {
     try {
       return found.map(value -> Json.decode(key, value.body(), DiskClaim.class));
     } catch (MalformedDataException e) {
-      LOGGER.error("the claim of this disk is damaged: {}", e.getMessage());
+      LOGGER.error("the claim of a disk is damaged: {}", e.getMessage());
       return Optional.empty();
     }
   }

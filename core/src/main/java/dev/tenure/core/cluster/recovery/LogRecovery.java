@@ -28,6 +28,7 @@ final class LogRecovery implements Cancellable {
   private final StoredLease revoked;
   private final Lease lease;
   private final CopyCollector collector;
+  private final MissingDiskSearch diskSearch;
   private final SlotFence fence;
   private final TransferPermit permit;
   private final HeirService heirs;
@@ -55,6 +56,7 @@ final class LogRecovery implements Cancellable {
     this.lease = revoked.lease();
     this.permit = context.buffers().createPermit();
     this.collector = new CopyCollector(context, revoked, permit, this::advanceFence);
+    this.diskSearch = new MissingDiskSearch(context);
     this.fence =
         new SlotFence(
             context,
@@ -78,6 +80,7 @@ final class LogRecovery implements Cancellable {
     cancelled = true;
     collecting = false;
     collector.close();
+    diskSearch.cancel();
     fence.cancel();
   }
 
@@ -95,13 +98,19 @@ final class LogRecovery implements Cancellable {
       return;
     }
     long nowNanos = cluster.getNowNanos();
-    graceUsedNanos += Math.min(nowNanos - lastTickNanos, context.bucketWorkingNanos().getAsLong());
+    if (!diskSearch.isAuthorizationPending()) {
+      graceUsedNanos +=
+          Math.min(nowNanos - lastTickNanos, context.bucketWorkingNanos().getAsLong());
+    }
     lastTickNanos = nowNanos;
     if (++tickCount % 3 == 0) {
       collector.requestAnswers();
     }
     if (!isWaitingForDisks()) {
       return;
+    }
+    if (tickCount % 20 == 10) {
+      diskSearch.searchDisks(collector.getMissingDisks());
     }
     if (collector.holdsLargePages()) {
       permit.acquire(this::uploadPart);
@@ -172,9 +181,14 @@ final class LogRecovery implements Cancellable {
         });
   }
 
-  private void fenceSlots(Verdict verdict) {
+  private void stopCollecting() {
     collecting = false;
     collector.stop();
+    diskSearch.cancel();
+  }
+
+  private void fenceSlots(Verdict verdict) {
+    stopCollecting();
     if (verdict == Verdict.COMPLETE && lease.succession() != null) {
       isSelectingHeirs = true;
       heirs.selectHeirs(lease, succession::complete);
@@ -183,8 +197,7 @@ final class LogRecovery implements Cancellable {
   }
 
   private void handleFenced(Lease.Closure closure) {
-    collecting = false;
-    collector.stop();
+    stopCollecting();
     if (closure.verdict() == Verdict.COMPLETE) {
       if (!isSelectingHeirs) {
         succession.complete(Succession.NONE);

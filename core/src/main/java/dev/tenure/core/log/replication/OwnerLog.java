@@ -253,7 +253,10 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
     updateZoneRequirement();
     quorumStalled = Math.min(ensemble.getQuorumEnd(), ensemble.getProvenEnd()) < previousTickEnd;
     barrierStalled = ensemble.getQuorumBarrier() < previousTickBarrier;
-    ensemble.getRemotes().forEach(remote -> remote.tick(previousTickEnd));
+    for (RemoteReplica remote : ensemble.getRemotes()) {
+      remote.tick(previousTickEnd);
+      remote.checkMembership(membership);
+    }
     previousTickEnd = entries.getEndOffset();
     previousTickBarrier = startedBarrier;
     isBucketFailing = lease.isWriteSlowerThan(10 * ClusterContext.TICK_NANOS) || isUploadStalled();

@@ -1,5 +1,6 @@
 package dev.tenure.core.log.replication;
 
+import dev.tenure.core.cluster.membership.Membership;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.membership.FailureDetector;
 import dev.tenure.core.log.EntryRun;
@@ -27,11 +28,14 @@ final class RemoteReplica implements Replica {
   private static final double STALLED_TIMEOUT_COUNT = 4;
   private static final double SLOW_TIMEOUT_COUNT = 10;
 
+  /** A revoked follower that has the bucket rejoins in this time. */
+  private static final long REJOIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   enum Health {
     HEALTHY,
     /** Always more than a tick behind; it is replaced if there is a spare. */
     SLOW,
-    /** Dead, stalled, refusing or leaving; it is removed even without a spare. */
+    /** Dead, stalled, refusing, leaving or no member; it is removed even without a spare. */
     FAILED
   }
 
@@ -60,6 +64,7 @@ final class RemoteReplica implements Replica {
   private long lastSendNanos;
   private long lastProgressNanos;
   private long lastCurrentNanos;
+  private long lastMemberNanos;
   private long memoryBytes = Long.MAX_VALUE;
   private long lastRewindOffset = -1;
   private @Nullable EntryRun evictedRun;
@@ -86,6 +91,7 @@ final class RemoteReplica implements Replica {
     this.catchUpOffset = catchUpOffset;
     this.lastProgressNanos = context.getNowNanos();
     this.lastCurrentNanos = lastProgressNanos;
+    this.lastMemberNanos = lastProgressNanos;
   }
 
   @Override
@@ -244,6 +250,17 @@ final class RemoteReplica implements Replica {
             || confirmedBarrier < sentBarrier
             || needsCommitMarkSync()
             || nowNanos - lastSendNanos >= KEEPALIVE_NANOS;
+  }
+
+  /** A follower that is revoked and does not rejoin lacks the bucket (R6). */
+  void checkMembership(Membership membership) {
+    if (membership.hasActiveMember(peer.diskId())) {
+      lastMemberNanos = context.getNowNanos();
+    } else if (membership.getListedNanos() - lastMemberNanos > REJOIN_TIMEOUT_NANOS) {
+      refusing = true;
+    } else if (context.getNowNanos() - lastMemberNanos > REJOIN_TIMEOUT_NANOS) {
+      membership.refreshIfOlderThan(REJOIN_TIMEOUT_NANOS / 2);
+    }
   }
 
   /** Whether the follower may have lost this owner, and so may revoke its lease. */
