@@ -4,7 +4,8 @@
  * The fault strikes when the witness has the head's last write or the log of the head's epoch is drained, also during
  * activations that have read the head that is left. No log has a floor.
  * A peer that does not answer is a step that is not taken. The clock stands still, except after a fault that hides
- * an epoch from such an activation or from the witness. Only claims count as revisions.
+ * an epoch from such an activation or from the witness. Only claims count as revisions; succession.pml has the others.
+ * With TRANSFERS, an owner may also transfer the object (R19).
  */
 #define NODE_COUNT 2
 #ifndef MAX_EPOCH
@@ -30,6 +31,7 @@
 #define CLAIM_RECREATES_HEAD 13   /* a claim whose CAS finds no head creates it */
 #define IGNORES_REVISION 14       /* starts a claim of a rolled-back head that has skipped an epoch */
 #define DRAIN_SKIPS_WITNESS 15    /* ends a drain although the witness lacks the last checkpoint */
+#define DRAIN_READS_ONCE 16       /* a drain that has salvaged does not notice a head that was put back */
 #define MUTATED(name) (MUTATION == name)
 #ifndef MUTATION
 #define MUTATION 0
@@ -148,6 +150,15 @@ proctype Incarnation(byte node) {
        SELF.phase == RUNNING ->
        SELF.written.sequence = SELF.sequence; SELF.written.owner = NOBODY; COPY(head, SELF.written); SELF.phase = IDLE
      }
+#ifdef TRANSFERS
+  /* The target holds the object from its offer on. The sender's witness follows at any time. */
+  :: d_step {
+       SELF.phase == RUNNING && PEER.phase == IDLE && claimCount < MAX_EPOCH ->
+       SELF.written.sequence = SELF.sequence; COPY(head, SELF.written);
+       claimCount++; head.owner = 1 - node; head.revision++; startEpoch();
+       COPY(SELF.written, head); COPY(PEER.written, head); PEER.sequence = head.sequence; PEER.phase = LOADING; SELF.phase = IDLE
+     }
+#endif
   :: d_step { HOLDS(SELF) && node == 0 -> SELF.phase = CLOSED }
   /* The drain. */
   :: d_step { SELF.phase == CLOSED && (head.owner != node || IS_DAMAGED(witness, head)) -> SELF.phase = SALVAGING }
@@ -160,7 +171,11 @@ proctype Incarnation(byte node) {
        fi;
        SELF.phase = SALVAGED
      }
-  :: d_step { SELF.phase == SALVAGED && !EQUALS(head, SELF.written) -> SELF.phase = DRAINED }
+  :: d_step {
+       SELF.phase == SALVAGED && (!EQUALS(head, SELF.written) || MUTATED(DRAIN_READS_ONCE)) ->
+       assert(!EQUALS(head, SELF.written) || !IS_DAMAGED(witness, head)); /* a head that is back needs no repair */
+       SELF.phase = DRAINED
+     }
   :: d_step {
        (SELF.phase == CLOSED || SELF.phase == SALVAGED) && EQUALS(head, SELF.written) ->
        if

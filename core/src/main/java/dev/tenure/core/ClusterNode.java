@@ -269,6 +269,11 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
   }
 
   @Override
+  public void checkMayOwnObjects(IncarnationId incarnation, Consumer<Boolean> callback) {
+    leases.read(incarnation, stored -> callback.accept(stored.lease().mayOwnObjects()));
+  }
+
+  @Override
   public void searchRevokedLogs(ObjectKey objectKey, Consumer<LogEvidence> callback) {
     revokedLogs.searchLogs(objectKey, callback);
   }
@@ -322,13 +327,20 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
     if (created.equals(log)) {
       LOGGER.info("incarnation started: incarnation={}", created.getIncarnation());
       serving = true;
-      mayOwnObjects = getImpairment() == null;
-      if (context.enabledFormat().getVersion() >= FormatVersion.SUCCESSION) {
-        created.getLease().permitHeirs();
-      }
+      permitOwnership();
       shards.startIncarnation(created);
       getRoles().recovery().getHeirs().startIncarnation(created.getIncarnation());
       balancer.startIncarnation(created.getIncarnation());
+    }
+  }
+
+  /** Until the lease permits heirs, it shows other nodes that this one holds no object (R18). */
+  private void permitOwnership() {
+    if (!mayOwnObjects && serving && getImpairment() == null) {
+      mayOwnObjects = true;
+      if (context.enabledFormat().getVersion() >= FormatVersion.SUCCESSION) {
+        Objects.requireNonNull(log).getLease().permitHeirs();
+      }
     }
   }
 
@@ -448,7 +460,7 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
   /** A failover needs nothing from this node, and is quicker than a release of each object. */
   private void updateHealth(HealthMonitor health) {
     health.tick(serving);
-    mayOwnObjects |= serving && health.getImpairment() == null;
+    permitOwnership();
     if (mayOwnObjects && log != null && health.shouldResign()) {
       context.events().recordEvent("incarnation_resigned");
       health.announceResignation(log.getIncarnation());

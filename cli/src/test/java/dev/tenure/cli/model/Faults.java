@@ -12,9 +12,11 @@ import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketFaults;
 import dev.tenure.simulation.port.BucketStore;
 import dev.tenure.simulation.port.World;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +24,9 @@ import java.util.function.Consumer;
 
 /** Injects one fault at a time. Each method blocks its coroutine until the fault has ended. */
 final class Faults {
+  /** The two requests that store a witness after its head. */
+  private static final Duration WITNESS_LAG = Duration.ofMillis(200);
+
   private final Deployment deployment;
   private final World world;
   private final Fleet fleet;
@@ -33,8 +38,10 @@ final class Faults {
   private final List<DataDirectory> missingDisks = new ArrayList<>();
   private final Map<String, List<byte[]>> earlierHeads = new HashMap<>();
 
-  /** The logs of the epochs through this one may have lost their last records. */
-  private long lastLostEpoch;
+  private final Map<String, Long> headWriteNanos = new HashMap<>();
+
+  /** The heads whose witness may have been in flight when all disks were lost. */
+  private final Set<String> interruptedHeadEtags = new HashSet<>();
 
   Faults(
       Deployment deployment,
@@ -65,6 +72,9 @@ final class Faults {
     faults.keySet().retainAll(operations);
     bucket.addObserver(
         (key, previousBody, _) -> {
+          if (key.startsWith(HistoryKeys.HEAD_PREFIX)) {
+            headWriteNanos.put(key, world.getNowNanos());
+          }
           if (previousBody != null
               && key.startsWith(HistoryKeys.HEAD_PREFIX)
               && ConditionalWriter.isIntact(previousBody)) {
@@ -176,6 +186,7 @@ final class Faults {
     model.getObjects().forEach(clients::sendWrite);
     coroutines.sleepBetween(150, 400);
     setBucketFaults(each -> each.outage = BucketFaults.Outage.ERROR);
+    long minInterruptedNanos = world.getNowNanos() - WITNESS_LAG.toNanos();
     for (int count = world.getRandom().nextInt(3, 14); count > 0; count--) {
       clients.sendWrite(world.drawElement(model.getObjects()));
       coroutines.sleepBetween(5, 200);
@@ -188,7 +199,12 @@ final class Faults {
     }
     log.print("all disks are lost");
     model.recordDiskLoss();
-    lastLostEpoch = World.START_WALL_MILLIS + world.getNowNanos() / 1_000_000;
+    headWriteNanos.forEach(
+        (key, writeNanos) -> {
+          if (writeNanos >= minInterruptedNanos) {
+            interruptedHeadEtags.add(fleet.getBucket().getEtag(key));
+          }
+        });
     setBucketFaults(BucketFaults::clear);
     nodes.forEach(SimulatedNode::start);
   }
@@ -206,7 +222,7 @@ final class Faults {
 
   /**
    * A head that is lost together with its witness, or ahead of it, is outside the fault model. With
-   * {@code mayBeDeferred}, a log that has not lost its disks may stand in for the witness.
+   * {@code mayBeDeferred}, a log may stand in for the witness, even after the loss of its disks.
    */
   private boolean isWitnessed(ObjectModel object, boolean mayBeDeferred) {
     var key = ObjectKey.of(object.getId());
@@ -218,7 +234,8 @@ final class Faults {
     HeadWitness witness = new BucketInspector(fleet.getBucket()).readWitness(key);
     boolean isLoggedInstead =
         mayBeDeferred
-            && head.epoch() > lastLostEpoch
+            && !interruptedHeadEtags.contains(
+                fleet.getBucket().getEtag(HistoryKeys.getHeadKey(key)))
             && HeadWitness.of(head).differsOnlyInWrites(witness);
     return witness.epoch() == head.epoch()
         && (witness.lastPosition().equals(head.getLastPosition()) || isLoggedInstead);

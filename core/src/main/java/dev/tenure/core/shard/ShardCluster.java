@@ -109,6 +109,12 @@ final class ShardCluster implements Cluster {
   }
 
   @Override
+  public void checkMayOwnObjects(IncarnationId incarnation, Consumer<Boolean> callback) {
+    cluster.call(
+        scheduler, (target, reply) -> target.checkMayOwnObjects(incarnation, reply), callback);
+  }
+
+  @Override
   public void searchRevokedLogs(ObjectKey objectKey, Consumer<LogEvidence> callback) {
     cluster.call(
         scheduler, (target, reply) -> target.searchRevokedLogs(objectKey, reply), callback);

@@ -8,6 +8,7 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Succession;
 import dev.tenure.core.model.Verdict;
 import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.simulation.port.BucketStore;
 import dev.tenure.simulation.port.World;
@@ -28,6 +29,9 @@ public final class BucketInvariant implements BucketStore.Observer {
   private final BucketInspector inspector;
   private final Map<String, byte[]> observedBodies = new HashMap<>();
   private final Map<String, Integer> firstBlobHashes = new HashMap<>();
+
+  /** The highest deleted epoch that any head of each object has had. */
+  private final Map<ObjectKey, Long> deletedEpochs = new HashMap<>();
 
   private BucketInvariant(BucketStore bucket) {
     this.bucket = bucket;
@@ -50,6 +54,7 @@ public final class BucketInvariant implements BucketStore.Observer {
         throw new Violation("P5", "%s was deleted", key);
       }
       byte[] observed = observedBodies.put(key, body);
+      HistoryKeys.parseHeadKey(key).ifPresent(objectKey -> recordDeletion(objectKey, body));
       if (observed == null || !Arrays.equals(observed, previousBody)) {
         return;
       }
@@ -78,12 +83,22 @@ public final class BucketInvariant implements BucketStore.Observer {
       return;
     }
     Head head = Head.decode(objectKey, headBody);
-    // The claim of a head whose tombstone was rolled back never starts, if the witness has that.
-    if (inspector.listBlobs(objectKey, head).contains(key)
-        && inspector.readWitness(objectKey).erasureLimit().deletedEpoch()
-            <= head.erasureLimit().deletedEpoch()) {
+    if (inspector.listBlobs(objectKey, head).contains(key) && !isRefusedClaim(objectKey, head)) {
       throw new Violation("P5", "%s was deleted, although the latest head reaches it", key);
     }
+  }
+
+  private void recordDeletion(ObjectKey objectKey, byte[] body) {
+    deletedEpochs.merge(
+        objectKey, Head.decode(objectKey, body).erasureLimit().deletedEpoch(), Math::max);
+  }
+
+  /** Whether {@code head} has replaced the rollback of a tombstone, and its epoch never started. */
+  private boolean isRefusedClaim(ObjectKey objectKey, Head head) {
+    HeadWitness witness = inspector.readWitness(objectKey);
+    long deletedEpoch =
+        Math.min(deletedEpochs.getOrDefault(objectKey, 0L), witness.erasureLimit().deletedEpoch());
+    return deletedEpoch > head.erasureLimit().deletedEpoch() && !witness.confirmsOwner(head);
   }
 
   private void checkHeadChange(ObjectKey objectKey, Head previous, Head head) {

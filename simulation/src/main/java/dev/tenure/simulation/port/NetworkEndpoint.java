@@ -1,7 +1,5 @@
 package dev.tenure.simulation.port;
 
-import java.util.Set;
-import java.util.HashSet;
 import dev.tenure.core.model.Address;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.peer.Service;
@@ -9,10 +7,12 @@ import dev.tenure.core.port.FrameTransport;
 import dev.tenure.core.port.PeerNetwork;
 import dev.tenure.wire.SupportedVersions;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,7 @@
 package dev.tenure.simulation.actor;
 
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -8,13 +9,19 @@ import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.ErasureLimit;
 import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.simulation.check.Violation;
+import dev.tenure.simulation.objects.BucketAccess;
 import dev.tenure.simulation.port.BucketStore;
+import dev.tenure.wire.FormatVersion;
 import java.time.Duration;
+import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each rule that is checked under every {@link ObjectFleet} fails when a write breaks it. */
 class BucketInvariantTest {
@@ -61,6 +68,38 @@ class BucketInvariantTest {
     assertViolation("the latest head reaches it", () -> bucket.delete(key));
     assertViolation("reaches the deleted", () -> replaceKey(HEAD_KEY, head));
     assertViolation("was deleted", () -> bucket.delete(HEAD_KEY));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsTheErasureOfAReachedBlobOnlyAfterARolledBackTombstone(boolean hadTombstone) {
+    byte[] released = writeAndRelease("fill a 3000000");
+    String key = bucket.listKeys("history/").getFirst();
+    Head tombstone =
+        cluster
+            .readHead(FIRST)
+            .createTombstone()
+            .raiseErasureLimit(ErasureLimit.ofDeletion(cluster.readHead(FIRST).epoch()));
+    if (hadTombstone) {
+      replaceKey(HEAD_KEY, tombstone.encode(ObjectKey.of(FIRST), new UUID(0, 0)));
+      bucket.replaceKeys(HEAD_KEY, Map.of(HEAD_KEY, released));
+      replaceKey(HEAD_KEY, released);
+    }
+    var access = new BucketAccess(bucket);
+    access.<Boolean>await(
+        callback ->
+            HeadWitness.of(tombstone)
+                .store(
+                    access.store.getBucket(),
+                    ObjectKey.of(FIRST),
+                    FormatVersion.ERASURE_LIMIT,
+                    callback));
+
+    if (hadTombstone) {
+      assertDoesNotThrow(() -> bucket.delete(key));
+    } else {
+      assertViolation("the latest head reaches it", () -> bucket.delete(key));
+    }
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.object.ownership.ActivationConfig;
+import dev.tenure.core.object.ownership.ObjectDirectory.Hints;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadCheck;
 import dev.tenure.core.storage.history.HeadInstaller;
@@ -77,6 +78,14 @@ abstract class DamageFixture {
   void waitForRelease() {
     objects.waitUntil("the object is released", () -> objects.findResidentOwner(FIRST).isEmpty());
     objects.runFor(Duration.ofMillis(200));
+  }
+
+  /** Starts an activation that placement does not pass on. */
+  void activateOn(SimulatedNode node) {
+    var hints = new Hints(2, List.of(), true);
+    node.getLoop(FIRST)
+        .runTask(
+            () -> node.getCore().getShard(FIRST).getObjectHost().locate(FIRST, hints, _ -> {}));
   }
 
   void waitForWitness() {

@@ -98,14 +98,14 @@ class DeferredWitnessTest extends DamageFixture {
         .hasMessageContainingAll("has confirmed writes in log", "out of date");
   }
 
-  /** The fault model's limit: the only evidence of the checkpoint was on the lost disks. */
   @Test
-  void continuesFromARolledBackHeadAfterTheDeclaredLossOfItsLog() {
+  void refusesARolledBackHeadWhoseLastWriteWasInNoSegmentOfItsLostLog() {
     objects.runFor(Duration.ofSeconds(5));
     objects.findOwner(FIRST).getBucketFaults().conflictingPrefix = "logs/";
     Position last = objects.post(FIRST, "put b 2").position();
     objects.waitUntil(
         "the head has the write", () -> objects.readHead(FIRST).getLastPosition().equals(last));
+    objects.runFor(Duration.ofMillis(100));
     for (SimulatedNode node : objects.fleet.getNodes()) {
       node.kill();
       node.getBucketFaults().clear();
@@ -116,8 +116,7 @@ class DeferredWitnessTest extends DamageFixture {
     objects.fleet.getNodes().forEach(SimulatedNode::start);
     objects.waitUntil("the loss is declared", () -> objects.getEventCount("loss_declared") >= 3);
 
-    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1");
-    assertThat(presentPosition(last)).isEqualTo(409);
+    checkRefusal();
   }
 
   @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.api.Position;
-import dev.tenure.core.object.ownership.ObjectDirectory.Hints;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryCollector;
@@ -290,6 +289,31 @@ class HeadWitnessTest extends DamageFixture {
     checkRepairedState("a=1 b=2");
   }
 
+  /** The claim of the earlier head has the lower revision and, by its clock, the lower epoch. */
+  @Test
+  void startsNoClaimBesideThatOfAnEarlierHead() {
+    objects.post(FIRST, "put a 1");
+    SimulatedNode owner = objects.findOwner(FIRST);
+    objects.waitUntil(
+        "the head has the write", () -> objects.readHead(FIRST).getLastPosition().sequence() > 0);
+    Map<String, byte[]> earlierHead = bucket.copyKeys(HEAD_KEY);
+    waitForRelease();
+    SimulatedNode slow = objects.fleet.getFollowers(owner).getFirst();
+    slow.getLoop().setWallOffsetMillis(1500);
+    slow.getBucketFaults().conflictingPrefix = HeadWitness.PREFIX;
+    activateOn(slow);
+    objects.waitUntil("the claim is stored", () -> objects.readHead(FIRST).owner() != null);
+    bucket.replaceKeys(HEAD_KEY, earlierHead);
+    activateOn(owner);
+    connect(owner).send("put b 2");
+
+    slow.getBucketFaults().clear();
+    objects.runFor(Duration.ofSeconds(2));
+    connect(slow).send("put c 3");
+
+    assertOneOwnerHasAllWrites();
+  }
+
   @Test
   void startsNoTakeoverThatOutlastsTheLossAndReturnOfItsHead() {
     writeAndRelease();
@@ -494,14 +518,6 @@ class HeadWitnessTest extends DamageFixture {
     List<String> keys = listBlobKeys().stream().filter(key -> key.contains(".snapshot.")).toList();
     assertThat(keys).isNotEmpty();
     return keys;
-  }
-
-  /** Starts an activation that placement does not pass on. */
-  private void activateOn(SimulatedNode node) {
-    var hints = new Hints(2, List.of(), true);
-    node.getLoop(FIRST)
-        .runTask(
-            () -> node.getCore().getShard(FIRST).getObjectHost().locate(FIRST, hints, _ -> {}));
   }
 
   /** Returns once the claim of {@code node} has replaced {@code earlierHead}, without a witness. */

@@ -1,5 +1,7 @@
 package dev.tenure.simulation.actor;
 
+import dev.tenure.wire.ServerFrame;
+import dev.tenure.core.storage.history.HeadWitness;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -142,6 +144,22 @@ public class InheritanceTest extends DamageFixture {
     setHeadsWritable(true);
     assertThat(objects.request(FIRST, "POST", "append a 2", "key", null).status()).isEqualTo(200);
     assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=12");
+  }
+
+  @Test
+  void keepsTheStopRecordOfATransferUntilItsWitness() {
+    objects.runFor(Duration.ofMinutes(11));
+    objects.get(FIRST, "get");
+    SimulatedNode owner = objects.findOwner(FIRST);
+    objects.connect(FIRST, "client").waitFor(ServerFrame.Welcome.class);
+    long epoch = objects.readHead(FIRST).epoch();
+    objects.fleet.getNodes().forEach(node -> node.getBucketFaults().conflictingPrefix = HeadWitness.PREFIX);
+
+    owner.shutDown(() -> {});
+    objects.waitUntil("the transfer is stored", () -> objects.readHead(FIRST).epoch() > epoch);
+    objects.runFor(Duration.ofSeconds(10));
+
+    assertThat(owner.getLogStatus().floorOffset()).isLessThan(owner.getLogStatus().appendedEnd());
   }
 
   @Test

@@ -3,9 +3,7 @@ package dev.tenure.simulation.actor;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
-import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
@@ -19,7 +17,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -130,29 +127,52 @@ class LostHeadTest extends DamageFixture {
     assertThat(objects.readLossReports()).isEmpty();
   }
 
-  /** The owner is paused while the other node asks for it. */
+  /** The owner's loops stall while the other node asks for it, and nothing revokes it. */
+  @ParameterizedTest
+  @ValueSource(ints = {6, 30})
+  void createsNoSecondOwnerBesideAStalledOne(int stallSeconds) {
+    objects.post(FIRST, "put a 1");
+    SimulatedNode owner = objects.findOwner(FIRST);
+    var hello = new ClientFrame.Hello("client", "", Position.START, 0, 0, List.of());
+    var writer = new TestSocket(objects, owner, FIRST, hello);
+    writer.send("put b 2");
+    deleteKeys(HEAD_KEY);
+    SimulatedNode other = objects.fleet.addNode("zone-0");
+    objects.waitUntilSettled();
+    deleteKeys(HeadWitness.PREFIX);
+    Runnable resume = owner.suspend(false);
+
+    var answers = objects.submit(other, FIRST, "POST", "put c 3", "key", null);
+    objects.runFor(Duration.ofSeconds(stallSeconds));
+    assertThat(answers).noneMatch(answer -> answer.status() == 200);
+    resume.run();
+    writer.send("put d 4");
+    objects.request(FIRST, "POST", "put c 3", "key", null);
+
+    for (SimulatedNode gateway : List.of(owner, other)) {
+      var reads = objects.submit(gateway, FIRST, "GET", "get", null, null);
+      objects.waitUntil("the read is answered", () -> !reads.isEmpty());
+      assertThat(reads.getFirst().body()).isEqualTo("a=1 b=2 c=3 d=4");
+    }
+    assertThat(objects.readLossReports()).isEmpty();
+  }
+
+  /** Only an earlier release creates a head beside a running owner. */
   @Test
   void ownerDeclaresTheLossAndYieldsIfAnotherNodeHasCreatedAHead() {
     Position lost = objects.post(FIRST, "put a lost").position();
     SimulatedNode owner = objects.findOwner(FIRST);
     var hello = new ClientFrame.Hello("client", "", Position.START, 0, 0, List.of());
-    var writer = new TestSocket(objects, owner, FIRST, hello);
-    writer.send("put b lost");
-    // If it reattached before the owner's report, it would add one of its own.
-    writer.disconnect();
-    deleteKeys(HEAD_KEY);
-    SimulatedNode other = objects.fleet.addNode("zone-0");
-    objects.waitUntilSettled();
-    // Its search opens the connection, whose handshake with a paused owner could time out.
-    new TestSocket(objects, other, findObjectOnSameShards(), hello).send("put c other");
+    objects.post(FIRST, "put b lost");
+    var otherCluster = ObjectFleet.start(ScriptedObject::new);
+    otherCluster.runFor(Duration.ofMinutes(1));
+    otherCluster.post(FIRST, "put c new");
+    otherCluster.waitUntil("it is released", () -> otherCluster.readHead(FIRST).owner() == null);
+    getBucket().replaceKeys(HEAD_KEY, otherCluster.fleet.getBucket().copyKeys(HEAD_KEY));
     deleteKeys(HeadWitness.PREFIX);
-    Runnable resume = owner.suspend(false);
-    new TestSocket(objects, other, FIRST, hello).send("put c new");
-    resume.run();
     long appendedEnd = owner.getLogStatus().appendedEnd();
 
-    objects.runFor(Duration.ofSeconds(1));
-    assertThat(objects.getEventCount("checkpoint_fenced")).isEqualTo(1);
+    objects.waitUntil("the owner yields", () -> objects.getEventCount("checkpoint_fenced") == 1);
     objects.waitUntil(
         "the floor has passed the lost records",
         () -> owner.getLogStatus().floorOffset() >= appendedEnd);
@@ -272,14 +292,5 @@ class LostHeadTest extends DamageFixture {
     objects.fleet.getNodes().forEach(SimulatedNode::kill);
     objects.fleet.getNodes().forEach(SimulatedNode::start);
     objects.waitUntilSettled();
-  }
-
-  /** Returns an object that shares a shard with {@code FIRST} on any node of up to 8 shards. */
-  private static ObjectId findObjectOnSameShards() {
-    return IntStream.iterate(0, index -> index + 1)
-        .mapToObj(index -> new ObjectId("test", "other-" + index))
-        .filter(id -> ObjectKey.of(id).getShardIndex(840) == KEY.getShardIndex(840))
-        .findFirst()
-        .orElseThrow();
   }
 }

@@ -90,8 +90,21 @@ class MoveStallTest {
 
     List<Integer> stalls = measureDrain(4, 4000);
 
-    assertThat(stalls.get(stalls.size() / 2)).as("p50").isLessThan(160);
-    assertThat(stalls.getLast()).isLessThan(250);
+    assertThat(stalls.get(stalls.size() / 2)).as("p50").isLessThan(125);
+  }
+
+  /** With S3's latency, one request alone can take 240 ms, and would hide further round trips. */
+  @Test
+  void noLargeObjectStallsForAFurtherRoundTrip() {
+    openObjects(30, 3);
+    for (SimulatedNode node : objects.fleet.getNodes()) {
+      node.getBucketFaults().hasS3Latency = false;
+      node.getBucketFaults().addedOneWayNanos = Duration.ofMillis(20).toNanos();
+    }
+
+    List<Integer> stalls = measureDrain(4, 4000);
+
+    assertThat(stalls.getLast()).as("the slowest stall, with round trips of 40 ms").isLessThan(120);
   }
 
   /** Activates objects on {@link #owner}, each with a writer on another node. */

@@ -9,9 +9,14 @@ import dev.tenure.core.object.actor.Application;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
+import dev.tenure.core.storage.history.HeadStatus;
+import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -92,6 +97,63 @@ class SchemaRollbackTest extends DamageFixture {
     checkCommand(createRestore(afterMigration));
 
     assertThat(objects.get(FIRST, "get").body()).contains("has schema version 2");
+  }
+
+  /**
+   * The rollback restores the ETag that the slow restore expects, whose epoch is the higher one.
+   */
+  @Test
+  void hidesNoEpochThatTheBucketHasRolledBackUnderTheRestore() {
+    deployVersion(1, false);
+    Map<String, byte[]> earlierHead = getBucket().copyKeys(HEAD_KEY);
+    SimulatedNode slow = objects.fleet.getNodes().getFirst();
+    slow.getLoop().setWallOffsetMillis(1500);
+    slow.getBucketFaults().conflictingPrefix = HEAD_KEY;
+    var results = new ArrayList<ObjectCommand.Result>();
+    slow.submitCommand(FIRST, createRestore(beforeMigration), results::add);
+    objects.runFor(Duration.ofMillis(200));
+    slow.getBucketFaults().unavailablePrefix = HEAD_KEY;
+    objects
+        .fleet
+        .getNodes()
+        .getLast()
+        .submitCommand(FIRST, createRestore(beforeMigration), _ -> {});
+    objects.runFor(Duration.ofMillis(200));
+    getBucket().replaceKeys(HEAD_KEY, earlierHead);
+
+    slow.getBucketFaults().clear();
+    objects.waitUntil("the restore has ended", () -> !results.isEmpty());
+
+    assertThat(results).singleElement().isInstanceOf(ObjectCommand.Failed.class);
+    assertThat(classifyHead()).isInstanceOf(HeadStatus.Damaged.class);
+  }
+
+  @Test
+  void heirReleasesAHeadOnlyOnceTheWitnessHasItsEpoch() {
+    deployVersion(1, false);
+    objects.fleet.setApplicationFactory(_ -> Application.of(createDefinition(2)));
+    SimulatedNode owner = objects.fleet.addNode("zone-0");
+    SimulatedNode target = objects.fleet.addNode("zone-0");
+    objects.runFor(Duration.ofSeconds(10));
+    List<SimulatedNode> nodes = objects.fleet.getNodes();
+    nodes.forEach(node -> node.getBucketFaults().conflictingPrefix = HeadWitness.PREFIX);
+    activateOn(owner);
+    objects.waitUntil("the claim is stored", () -> objects.readHead(FIRST).owner() != null);
+    // The only other node with version 2 misses the offer, so no heir can host the object.
+    Runnable resume = target.suspend(false);
+    owner.kill();
+    objects.runFor(Duration.ofMillis(500));
+    resume.run();
+
+    var answers = objects.submit(target, FIRST, "GET", "get", null, null);
+    objects.runFor(Duration.ofSeconds(1));
+    assertThat(objects.readHead(FIRST).owner()).isNotNull();
+    assertThat(objects.getEventCount("heir_released_object")).isZero();
+    nodes.forEach(node -> node.getBucketFaults().clear());
+    objects.waitUntil("the request is answered", () -> !answers.isEmpty());
+
+    assertThat(objects.getEventCount("heir_released_object")).isOne();
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1 b=2 migrations=1");
   }
 
   private static ObjectCommand createRestore(Position position) {

@@ -1,5 +1,6 @@
 package dev.tenure.simulation.actor;
 
+import dev.tenure.core.storage.history.Head;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -42,8 +43,9 @@ class StaleOwnerTest {
     var hello = new ClientFrame.Hello("client", "", old, 0, 0, List.of());
     if (isTakenOver) {
       String headKey = HistoryKeys.getHeadKey(KEY);
+      Head claimed = objects.readHead(FIRST);
       byte[] head =
-          objects.readHead(FIRST).withNewEpoch(FIRST, null, 0).encode(KEY, new UUID(1, 1));
+          claimed.advance(claimed.manifest(), 0).withNewEpoch(FIRST, null, 0).encode(KEY, new UUID(1, 1));
       objects.fleet.getBucket().replaceKeys(headKey, Map.of(headKey, head));
     }
 

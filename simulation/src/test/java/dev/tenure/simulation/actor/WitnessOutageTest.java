@@ -1,5 +1,6 @@
 package dev.tenure.simulation.actor;
 
+import dev.tenure.wire.FormatVersion;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -52,7 +53,7 @@ class WitnessOutageTest extends DamageFixture {
     nodes.forEach(node -> node.getBucketFaults().conflictingPrefix = HeadWitness.PREFIX);
     assertThat(objects.post(FIRST, "put b 2").status()).isEqualTo(200);
 
-    changeOwner(change);
+    changeOwner(change, format);
     if (isBucketDown) {
       nodes.forEach(node -> node.getBucketFaults().outage = BucketFaults.Outage.HANG);
     }
@@ -98,8 +99,8 @@ class WitnessOutageTest extends DamageFixture {
     assertThat(ids).map(id -> objects.get(id, "get").body()).containsOnly("a=2");
   }
 
-  /** Returns once the head has a new epoch, which cannot start. */
-  private void changeOwner(Change change) {
+  /** Returns once the head has a new epoch, which only an heir can have started. */
+  private void changeOwner(Change change, int format) {
     SimulatedNode owner = objects.findOwner(FIRST);
     long epoch = objects.readHead(FIRST).epoch();
     switch (change) {
@@ -115,7 +116,8 @@ class WitnessOutageTest extends DamageFixture {
     }
     objects.waitUntil("the epoch has risen", () -> objects.readHead(FIRST).epoch() > epoch);
     objects.runFor(Duration.ofMillis(200));
-    assertThat(objects.findResidentOwner(FIRST)).isEmpty();
+    boolean hasHeir = format >= FormatVersion.SUCCESSION && (change == Change.FAILOVER || change == Change.FAILURE_AFTER_FAILOVER);
+    assertThat(objects.findResidentOwner(FIRST).isPresent()).isEqualTo(hasHeir);
     if (change == Change.FAILURE_AFTER_MOVE || change == Change.FAILURE_AFTER_FAILOVER) {
       objects.fleet.getReadyNodes().stream()
           .filter(node -> node.getLogStatus().incarnation().equals(objects.readHead(FIRST).owner()))

@@ -99,9 +99,10 @@ public final class OwnLease {
                 });
   }
 
-  /** States from the next version on that the log has every stop record (R23). */
+  /** States that the incarnation may own objects, and that its log has every stop record (R23). */
   public void permitHeirs() {
     permitsHeirs = true;
+    renew();
   }
 
   public void renewIfOlderThan(long nanos) {

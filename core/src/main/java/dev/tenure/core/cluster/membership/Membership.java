@@ -1,6 +1,5 @@
 package dev.tenure.core.cluster.membership;
 
-import java.util.Optional;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.BucketGuard;
@@ -20,6 +19,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;

@@ -1,8 +1,8 @@
 package dev.tenure.core.log.replication;
 
-import dev.tenure.core.cluster.membership.Membership;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.membership.FailureDetector;
+import dev.tenure.core.cluster.membership.Membership;
 import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.log.EntryWindow;
 import dev.tenure.core.log.journal.LogCopy;

@@ -6,6 +6,7 @@ import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Succession.HeirLog;
+import dev.tenure.core.object.ownership.HeadReplacer;
 import dev.tenure.core.object.ownership.HostContext;
 import dev.tenure.core.object.ownership.LossReporter;
 import dev.tenure.core.object.ownership.TailResolver;
@@ -74,6 +75,7 @@ public final class LogDrainer {
     private final ObjectKey objectKey;
     private final List<Position> epochEnds;
     private final LossReporter reporter;
+    private final HeadReplacer replacer;
     private final Runnable onDone;
     private int retryCount;
     private boolean hasSalvaged;
@@ -83,6 +85,7 @@ public final class LogDrainer {
       this.objectKey = object.key();
       this.epochEnds = object.epochEnds();
       this.reporter = new LossReporter(host, objectKey);
+      this.replacer = new HeadReplacer(host, store, objectKey);
       this.onDone = onDone;
     }
 
@@ -101,13 +104,13 @@ public final class LogDrainer {
             retryLater(damaged.reason());
         case Success<HeadStatus>(HeadStatus.Intact intact)
             when isWitnessLagging(intact.witness(), intact.stored().head()) ->
-            host.witnesses().confirmClaim(objectKey, intact.stored().head(), this::checkHead);
+            replacer.confirmEpoch(intact.stored(), intact.witness(), this::checkHead, _ -> checkHead());
         case Success<HeadStatus>(HeadStatus status) ->
             checkNeedsTail(
                 status,
                 needsTail -> {
                   if (needsTail) {
-                    resolveTail(status.stored());
+                    resolveTail(status);
                   } else {
                     salvageMissingRecords(status.stored());
                   }
@@ -146,20 +149,21 @@ public final class LogDrainer {
       }
     }
 
-    private void resolveTail(StoredHead stored) {
-      new TailResolver(host.cluster(), objectKey, stored.head())
+    private void resolveTail(HeadStatus status) {
+      new TailResolver(host.cluster(), objectKey, status.stored().head())
           .resolveTail(
               null,
               result -> {
                 if (result instanceof TailResolver.Closed closed) {
-                  moveTail(stored, closed.heirLog());
+                  moveTail(status, closed.heirLog());
                 } else {
                   retryLater("a lease still reads as active");
                 }
               });
     }
 
-    private void moveTail(StoredHead stored, @Nullable HeirLog heirLog) {
+    private void moveTail(HeadStatus status, @Nullable HeirLog heirLog) {
+      StoredHead stored = status.stored();
       var takeover = new Takeover(host, store, objectKey, stored.head(), heirLog);
       takeover.fetchTail(
           result -> {
@@ -170,7 +174,8 @@ public final class LogDrainer {
                   host.config().history().inlineBytes(),
                   head -> {
                     takeover.close();
-                    store.writeHead(objectKey, stored, head, this::handleWrite);
+                    replacer.replaceHead(
+                        stored, status.witness(), onHead -> onHead.accept(head), this::handleWrite);
                   });
             } else {
               takeover.close();
@@ -202,12 +207,13 @@ public final class LogDrainer {
               });
     }
 
-    private void handleWrite(HistoryStore.WriteResult result) {
-      if (result instanceof HistoryStore.Written(StoredHead written)) {
+    private void handleWrite(HeadReplacer.Result result) {
+      if (result instanceof HeadReplacer.Confirmed(StoredHead written)) {
         host.recordEvent("object_drained");
-        host.witnesses()
-            .recordHead(objectKey, written.head(), () -> salvageMissingRecords(written));
+        salvageMissingRecords(written);
       } else {
+        // A witness that refuses the head with its tail is ahead for another reason than this log.
+        hasSalvaged &= result instanceof HeadReplacer.Replaced;
         checkHead();
       }
     }

@@ -12,7 +12,6 @@ import dev.tenure.core.object.ownership.ObjectDirectory.Failed;
 import dev.tenure.core.object.ownership.ObjectDirectory.Local;
 import dev.tenure.core.object.ownership.ObjectDirectory.Location;
 import dev.tenure.core.object.ownership.ObjectDirectory.Remote;
-import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.storage.history.BatchRecord;
 import dev.tenure.core.storage.history.Head;
@@ -33,6 +32,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -96,6 +96,7 @@ public final class Activation<R extends ResidentObject> {
   private final Ownership<R> ownership;
   private final HostContext<R> host;
   private final HistoryStore store;
+  private final HeadReplacer replacer;
   private final ObjectId id;
   private final ObjectKey key;
   private final Placer<R> placer;
@@ -134,6 +135,7 @@ public final class Activation<R extends ResidentObject> {
     this.ownership = ownership;
     this.host = ownership.getHost();
     this.store = host.urgentStore().withHeadMemory(this::reserveHead);
+    this.replacer = new HeadReplacer(host, store, key);
     this.id = id;
     this.key = key;
     this.placer = placer;
@@ -374,8 +376,12 @@ public final class Activation<R extends ResidentObject> {
     host.recordEvent("object_transferred");
     Pending<HistoryResult<StateSnapshot>> loaded =
         loadState(new History(key, stored.head().manifest()));
-    confirmHead(
-        stored.head(), move.getWitness(), () -> loaded.await(state -> finish(stored, state)));
+    replacer.confirmHead(
+        stored.head(),
+        move.getSenderEpoch(),
+        move.getWitness(),
+        () -> loaded.await(state -> finish(stored, state)),
+        unconfirmed -> handleReplacement(unconfirmed, _ -> {}));
   }
 
   /** Ends the accepted offer of the object, if any, and keeps its state for the next load. */
@@ -533,8 +539,7 @@ public final class Activation<R extends ResidentObject> {
           ownership.getInheritances().markUsed(Objects.requireNonNull(stored.head().owner()), key);
           if (findOtherLocation(history, takeover.getSchemaVersion()).orElse(null)
               instanceof Remote<R> target) {
-            takeover.prepareHead(
-                host.config().history().inlineBytes(), head -> releaseTo(target, stored, head));
+            releaseTo(target, stored, takeover);
           } else {
             claimWithTail(stored, history, takeover);
           }
@@ -556,12 +561,15 @@ public final class Activation<R extends ResidentObject> {
 
   private void startInherited(
       TrailingClaim claim, HistoryResult<StateSnapshot> loaded, Runnable claimFirst) {
+    if (ownership.isEnded()) {
+      return;
+    }
     Inheritances inheritances = ownership.getInheritances();
     IncarnationId log = Objects.requireNonNull(claim.base().head().owner());
     Head head = claim.createHead();
     if (loaded instanceof Success<StateSnapshot>(StateSnapshot state)
         && searchStartNanos != null
-        && findImageAheadOf(head) == null
+        && replacer.findImageAheadOf(head) == null
         && inheritances.isAvailable(log, key)) {
       host.recordEvent("object_inherited");
       inheritances.markUsed(log, key);
@@ -573,21 +581,33 @@ public final class Activation<R extends ResidentObject> {
     }
   }
 
-  private void releaseTo(Remote<R> target, StoredHead stored, Head released) {
-    store.writeNewEpoch(
-        key,
+  private void releaseTo(Remote<R> target, StoredHead stored, Takeover takeover) {
+    replacer.replaceHead(
         stored,
-        released,
-        result -> {
-          switch (result) {
-            case HistoryStore.Written _ -> {
-              host.recordEvent("heir_released_object");
-              host.witnesses().recordHead(key, released, () -> {});
-              callback.accept(target);
-            }
-            case HistoryStore.Replaced(HistoryResult<StoredHead> current) -> handleHead(current);
-          }
-        });
+        witness,
+        onHead -> takeover.prepareHead(host.config().history().inlineBytes(), onHead),
+        result ->
+            handleReplacement(
+                result,
+                _ -> {
+                  host.recordEvent("heir_released_object");
+                  callback.accept(target);
+                }));
+  }
+
+  private void handleReplacement(HeadReplacer.Result result, Consumer<StoredHead> onConfirmed) {
+    switch (result) {
+      case HeadReplacer.Confirmed(StoredHead written) -> onConfirmed.accept(written);
+      case HeadReplacer.Replaced(HistoryResult<StoredHead> current) -> {
+        host.recordEvent("claim_replaced");
+        isClaiming = false;
+        handleHead(current);
+      }
+      case HeadReplacer.Unconfirmed _ -> {
+        isClaiming = false;
+        searchHead();
+      }
+    }
   }
 
   /** A forced deletion does not wait for a recovery that a damaged segment blocks. */
@@ -665,36 +685,45 @@ public final class Activation<R extends ResidentObject> {
     }
     isClaiming = true;
     Pending<HistoryResult<StateSnapshot>> loaded = loadState(history);
-    Pending<Optional<Bucket.Found>> prefetched = host.witnesses().prefetchWitness(key, witness);
-    Consumer<HistoryStore.WriteResult> onResult =
-        result -> {
-          switch (result) {
-            case HistoryStore.Written(StoredHead claimed) -> {
-              host.recordEvent(
-                  history.getLast().position().equals(stored.head().getLastPosition())
-                      ? "object_claimed"
-                      : "object_claimed_with_tail");
-              confirmHead(
-                  claimed.head(), prefetched, () -> loaded.await(state -> finish(claimed, state)));
-            }
-            case HistoryStore.Replaced(HistoryResult<StoredHead> current) -> {
-              host.recordEvent("claim_replaced");
-              isClaiming = false;
-              handleHead(current);
-            }
-          }
+    Consumer<StoredHead> onClaimed =
+        claimed -> {
+          host.recordEvent(
+              history.getLast().position().equals(stored.head().getLastPosition())
+                  ? "object_claimed"
+                  : "object_claimed_with_tail");
+          loaded.await(state -> finish(claimed, state));
         };
     long firstEpoch = host.node().identity().firstEpoch();
-    confirmPreviousEpoch(
+    UnaryOperator<Head> startEpoch =
+        head ->
+            head.skipEpochsBelow(firstEpoch)
+                .withNewEpoch(id, incarnation, host.scheduler().getWallMillis());
+    endOwnEpoch(
         stored.head(),
-        () ->
-            prepareHead.accept(
-                head ->
-                    writeClaim(
-                        stored,
-                        head.skipEpochsBelow(firstEpoch)
-                            .withNewEpoch(id, incarnation, host.scheduler().getWallMillis()),
-                        onResult)));
+        releaseFloor ->
+            replacer.replaceHead(
+                stored,
+                witness,
+                onHead -> prepareHead.accept(head -> onHead.accept(startEpoch.apply(head))),
+                result -> {
+                  releaseFloor.run();
+                  handleReplacement(result, onClaimed);
+                }));
+  }
+
+  /**
+   * A head that names this incarnation may be a rollback, which only its pending witness shows
+   * (R18), and its replacement needs a stop record (R23).
+   *
+   * @param onReady runs its argument once the CAS is resolved
+   */
+  private void endOwnEpoch(Head previous, Consumer<Runnable> onReady) {
+    if (ownership.getLog().getIncarnation().equals(previous.owner())) {
+      host.witnesses()
+          .waitForWitness(key, () -> ownership.commitStopRecord(key, previous.epoch(), onReady));
+    } else {
+      onReady.accept(() -> {});
+    }
   }
 
   /** Returns the answer if this node does not host the object. */
@@ -706,81 +735,6 @@ public final class Activation<R extends ResidentObject> {
             schemaVersion,
             hasBaseState ? 0 : ownership.getLoader().estimateStateBytes(history),
             hasBaseState);
-  }
-
-  /** An image has only committed writes, so it is evidence against a current head (R18). */
-  private @Nullable Position findImageAheadOf(Head head) {
-    Position imaged = host.images().findImagePosition(key);
-    return imaged == null || head.findUnexplainedLoss(imaged) == null ? null : imaged;
-  }
-
-  private void writeClaim(
-      StoredHead stored, Head claim, Consumer<HistoryStore.WriteResult> onResult) {
-    Position imaged = findImageAheadOf(claim);
-    if (imaged == null) {
-      if (Objects.equals(stored.head().owner(), claim.owner())) {
-        ownership.commitStopRecord(
-            key,
-            stored.head().epoch(),
-            releaseFloor ->
-                store.writeNewEpoch(key, stored, claim, onResult.andThen(_ -> releaseFloor.run())));
-      } else {
-        store.writeNewEpoch(key, stored, claim, onResult);
-      }
-      return;
-    }
-    isClaiming = false;
-    store.readHead(
-        key,
-        result -> {
-          if (result instanceof Success<StoredHead>(StoredHead current)
-              && Objects.equals(current.etag(), stored.etag())) {
-            new LossReporter(host, key)
-                .reportMissingWrite(
-                    stored.head(),
-                    imaged,
-                    null,
-                    () -> {
-                      host.images().removeImage(key);
-                      searchHead();
-                    });
-          } else {
-            handleHead(result);
-          }
-        });
-  }
-
-  /**
-   * A claim over a claim that the witness would refuse could pass as its successor. A head that
-   * names this incarnation may be a rollback, which only its pending witness shows (R18).
-   */
-  private void confirmPreviousEpoch(Head previous, Runnable onConfirmed) {
-    if (witness != null && witness.lacksEpochOf(previous)) {
-      confirmHead(previous, host.witnesses().prefetchWitness(key, witness), onConfirmed);
-    } else if (ownership.getLog().getIncarnation().equals(previous.owner())) {
-      host.witnesses().waitForWitness(key, onConfirmed);
-    } else {
-      onConfirmed.run();
-    }
-  }
-
-  /** An epoch starts only after its witness, so no rollback of the head hides it (R18). */
-  private void confirmHead(
-      Head head, Pending<Optional<Bucket.Found>> prefetched, Runnable onConfirmed) {
-    host.witnesses()
-        .confirmHead(
-            key,
-            prefetched,
-            head,
-            isConfirmed -> {
-              if (isConfirmed) {
-                onConfirmed.run();
-              } else {
-                host.recordEvent("claim_unconfirmed");
-                isClaiming = false;
-                searchHead();
-              }
-            });
   }
 
   /** Loads the latest state of {@code history} from the previous load, and replaces that one. */

@@ -1,5 +1,6 @@
 package dev.tenure.core.object.ownership;
 
+import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.memory.MemoryBudget;
@@ -52,7 +53,8 @@ import org.slf4j.LoggerFactory;
 final class Checkpointer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Checkpointer.class);
   private static final long NO_OFFSET = Long.MAX_VALUE;
-  private static final long TRANSFER_WITNESS_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+  private static final long UPLOAD_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final int MAX_UPLOAD_POLL_COUNT = 40;
 
   /**
    * What one checkpoint does beyond adding the records.
@@ -61,6 +63,9 @@ final class Checkpointer {
    * @param changeOwner amends the next head for a release or a transfer
    * @param edits if not null, records that are not logged. Readers do not see them until the head
    *     holds them.
+   * @param onUploadWait if not null, the head waits until its last record is in a segment, so that
+   *     its witness can be deferred. This runs when the wait starts.
+   * @param precedesRelease whether a release or transfer is about to store a witness
    */
   record Request(
       HistoryStore store,
@@ -68,7 +73,19 @@ final class Checkpointer {
       int inlineBytes,
       WakeUpPlan wakeUp,
       UnaryOperator<Head> changeOwner,
-      @Nullable Iterator<WriteRecord> edits) {}
+      @Nullable Iterator<WriteRecord> edits,
+      @Nullable Runnable onUploadWait,
+      boolean precedesRelease) {
+    Request(
+        HistoryStore store,
+        @Nullable StateSnapshot snapshot,
+        int inlineBytes,
+        WakeUpPlan wakeUp,
+        UnaryOperator<Head> changeOwner,
+        @Nullable Iterator<WriteRecord> edits) {
+      this(store, snapshot, inlineBytes, wakeUp, changeOwner, edits, null, false);
+    }
+  }
 
   private final Ownership<?> ownership;
   private final ObjectId objectId;
@@ -233,12 +250,12 @@ final class Checkpointer {
 
   /**
    * Returns the lowest offset that the log must keep, or the maximum long: that of the first record
-   * that no confirmed head holds. Until such a record is committed, a head whose witness is
+   * that no confirmed head holds. Until such a record is in a segment, a head whose witness is
    * deferred also needs its last record, which shows a rollback in place of the witness (R18).
    */
   long getFirstRequiredOffset() {
     long uncheckpointedOffset = Math.min(firstUploadingOffset, firstBufferedOffset);
-    return uncheckpointedOffset < ownership.getLog().getCommittedEnd()
+    return uncheckpointedOffset < ownership.getLog().getUploadedEnd()
         ? uncheckpointedOffset
         : Math.min(uncheckpointedOffset, unwitnessedOffset);
   }
@@ -272,7 +289,25 @@ final class Checkpointer {
   private boolean mayDeferWitness(Head previous, Head head) {
     return isUploading()
         && ownership.getHost().node().enabledFormat().isLatest()
+        && !mayDropBlobs(previous.manifest(), head)
         && HeadWitness.of(head).differsOnlyInWrites(HeadWitness.of(previous));
+  }
+
+  /** A record that is only on disks cannot stand in for a witness, because those may be lost. */
+  private boolean isInSegment(long offset) {
+    return offset < ownership.getLog().getUploadedEnd();
+  }
+
+  private void waitForSegment(long offset, int remainingPollCount, Runnable onEnded) {
+    ReplicatedLog log = ownership.getLog();
+    if (remainingPollCount == 0 || isInSegment(offset) || log.isBucketFailing() || !log.hasCapacity()) {
+      onEnded.run();
+    } else {
+      ownership
+          .getHost()
+          .scheduler()
+          .schedule(UPLOAD_POLL_NANOS, () -> waitForSegment(offset, remainingPollCount - 1, onEnded));
+    }
   }
 
   boolean isUploading() {
@@ -313,7 +348,13 @@ final class Checkpointer {
                   .advance(manifest, Math.max(loggedSchemaVersion, editSchemaVersion))
                   .raiseErasureLimit(loggedLimit)
                   .withIndexedWakeUp(request.wakeUp().indexedMillis());
-          replaceHead(request.store(), changeOwner(request, head), callback);
+          Runnable write = () -> replaceHead(request.store(), changeOwner(request, head), request.precedesRelease(), callback);
+          if (request.onUploadWait() != null && mayDeferWitness(stored.head(), head)) {
+            request.onUploadWait().run();
+            waitForSegment(lastUploadingOffset, MAX_UPLOAD_POLL_COUNT, write);
+          } else {
+            write.run();
+          }
         };
     Consumer<Manifest> addEdits =
         manifest -> {
@@ -345,13 +386,14 @@ final class Checkpointer {
                     replaceHead(
                         store,
                         head.advance(manifest, 0).raiseErasureLimit(request.limit()),
+                        false,
                         isWritten -> callback.accept(new Success<>(isWritten)))));
   }
 
   /** Replaces the head with a tombstone. The result is false if another writer has the head. */
   void writeTombstone(Head tombstone, Consumer<Boolean> callback) {
     HistoryStore store = ownership.getHost().urgentStore();
-    ownership.waitForCommit(lastOffset, () -> replaceHead(store, tombstone, callback));
+    ownership.waitForCommit(lastOffset, () -> replaceHead(store, tombstone, false, callback));
   }
 
   /**
@@ -424,7 +466,7 @@ final class Checkpointer {
         historyPurpose);
   }
 
-  private void replaceHead(HistoryStore store, Head head, Consumer<Boolean> callback) {
+  private void replaceHead(HistoryStore store, Head head, boolean precedesRelease, Consumer<Boolean> callback) {
     if (ownership.isEnded()) {
       return;
     }
@@ -439,7 +481,7 @@ final class Checkpointer {
           headWrite = null;
           Head previous = stored.head();
           stored = written;
-          storeOrDeferWitness(previous, head);
+          storeOrDeferWitness(previous, head, precedesRelease);
           retention.handleHeadWritten();
           uploadingRuns = List.of();
           uploadingHeapBytes = 0;
@@ -461,29 +503,37 @@ final class Checkpointer {
   /**
    * A rollback to {@code previous} must show before the blobs that it reaches are deleted (R18).
    */
-  private void storeOrDeferWitness(Head previous, Head head) {
+  private void storeOrDeferWitness(Head previous, Head head, boolean precedesRelease) {
     Manifest before = previous.manifest();
     if (mayDropBlobs(before, head)) {
       storeWitness(HeadWitness.createForCollection(head), () -> deleteDroppedBlobs(before, head));
     } else if (head.epoch() > previous.epoch()) {
-      storeWitnessAfterTarget(head);
-    } else if (mayDeferWitness(previous, head)) {
+      Runnable releaseFloor = ownership.holdFloor(getFirstRequiredOffset());
+      ownership.getHost().witnesses().recordTransfer(objectKey, head, previous.epoch(), releaseFloor);
+    } else if (mayDeferWitness(previous, head) && isInSegment(lastUploadingOffset)) {
       unwitnessedOffset = lastUploadingOffset;
+    } else if (mayDeferWitness(previous, head) && precedesRelease) {
+      deferWitnessIfUploaded(head);
     } else {
       storeWitness(HeadWitness.of(head), () -> {});
     }
   }
 
-  /**
-   * The target of a transfer starts only after its own CAS of the witness, which this would fail.
-   */
-  private void storeWitnessAfterTarget(Head head) {
+  /** A witness that is stored now would fail the CAS that the target of a transfer has prepared. */
+  private void deferWitnessIfUploaded(Head head) {
     Runnable releaseFloor = ownership.holdFloor(getFirstRequiredOffset());
-    HostContext<?> host = ownership.getHost();
-    host.scheduler()
-        .schedule(
-            TRANSFER_WITNESS_DELAY_NANOS,
-            () -> host.witnesses().recordHead(objectKey, head, releaseFloor));
+    long offset = lastUploadingOffset;
+    unwitnessedOffset = offset;
+    waitForSegment(
+        offset,
+        MAX_UPLOAD_POLL_COUNT,
+        () -> {
+          if (isInSegment(offset)) {
+            releaseFloor.run();
+          } else {
+            ownership.getHost().witnesses().recordHead(objectKey, head, releaseFloor);
+          }
+        });
   }
 
   private static boolean mayDropBlobs(Manifest before, Head head) {

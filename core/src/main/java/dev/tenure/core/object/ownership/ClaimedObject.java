@@ -37,6 +37,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -508,8 +509,7 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
 
   /** Queues a background checkpoint, unless one is queued or running. */
   public void requestCheckpoint() {
-    submitBackgroundTask(
-        onEnded -> updates.runCheckpoint(ResidentObject.NO_WAKE_UP, _ -> onEnded.run()));
+    submitBackgroundTask(updates::runBackgroundCheckpoint);
   }
 
   /**
@@ -518,7 +518,7 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
    */
   public void requestRelease(Predicate<R> isStillIdle) {
     submitBackgroundTask(
-        onEnded -> {
+        (_, onEnded) -> {
           Runnable releaseIfIdle =
               () -> {
                 if (isStillIdle.test(getResident())) {
@@ -745,7 +745,8 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
     }
   }
 
-  private void submitBackgroundTask(Consumer<Runnable> task) {
+  /** {@code task} runs its first argument if it only waits from then on, and its second last. */
+  private void submitBackgroundTask(BiConsumer<Runnable, Runnable> task) {
     if (hasBackgroundTask || !isRunning) {
       return;
     }
@@ -754,13 +755,15 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
         .getCheckpointLimiter()
         .submit(
             onEnded -> {
+              var isSlotFree = new Pending<Boolean>();
+              isSlotFree.await(_ -> onEnded.run());
               Runnable finish =
                   () -> {
                     hasBackgroundTask = false;
-                    onEnded.run();
+                    isSlotFree.complete(true);
                   };
               if (isRunning) {
-                task.accept(finish);
+                task.accept(() -> isSlotFree.complete(true), finish);
               } else {
                 finish.run();
               }

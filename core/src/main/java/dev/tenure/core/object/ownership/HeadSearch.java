@@ -59,11 +59,27 @@ record HeadSearch(
                 callback.accept(new HeadFound(intact));
             case Intact unconfirmed ->
                 finding.await(
-                    found ->
-                        handleOwner(
-                            found.owner(), () -> acceptHead(unconfirmed, found.isDelayed())));
+                    found -> handleOwner(found.owner(), () -> handleDenial(unconfirmed, found)));
           }
         });
+  }
+
+  private void handleDenial(Intact unconfirmed, OwnerSearch.Finding found) {
+    found
+        .silent()
+        .ifPresentOrElse(
+            silent -> refuseUntilAnswer(silent, unconfirmed),
+            () -> acceptHead(unconfirmed, found.isDelayed()));
+  }
+
+  /** The silent node may have created the object meanwhile. */
+  private void refuseUntilAnswer(Member silent, Intact unconfirmed) {
+    String message =
+        "no witness confirms a head of %s, and node %s, which may run it, does not answer"
+            .formatted(id, silent.peer().name());
+    runIfUnchanged(
+        unconfirmed,
+        () -> callback.accept(new Refused(HostError.of(ErrorCode.UNAVAILABLE, message))));
   }
 
   /** The drain of a log with a record that no head has makes the object count as damaged. */

@@ -119,15 +119,29 @@ final class HeadUpdates {
    *     ResidentObject#NO_WAKE_UP}. No head is written for an entry that the log makes redundant.
    */
   void runCheckpoint(long firedMillis, Consumer<Boolean> callback) {
-    queueCheckpoint(firedMillis, false, callback);
+    queueCheckpoint(firedMillis, false, null, callback);
+  }
+
+  /**
+   * Queues a checkpoint that nobody waits for, and that may therefore wait for a segment unless it is large.
+   *
+   * @param onUploadWait see {@link Checkpointer.Request}
+   */
+  void runBackgroundCheckpoint(Runnable onUploadWait, Runnable onDone) {
+    boolean isLarge = checkpointer.getBufferedBytes() >= host.config().checkpointBytes();
+    queueCheckpoint(ResidentObject.NO_WAKE_UP, false, isLarge ? null : onUploadWait, _ -> onDone.run());
   }
 
   /** Writes the head while the object still runs, even if nothing is new. */
   void forceCheckpoint(Runnable onDone) {
-    queueCheckpoint(ResidentObject.NO_WAKE_UP, true, _ -> onDone.run());
+    queueCheckpoint(ResidentObject.NO_WAKE_UP, true, null, _ -> onDone.run());
   }
 
-  private void queueCheckpoint(long firedMillis, boolean isForced, Consumer<Boolean> callback) {
+  private void queueCheckpoint(
+      long firedMillis,
+      boolean isForced,
+      @Nullable Runnable onUploadWait,
+      Consumer<Boolean> callback) {
     if (!object.isRunning()) {
       callback.accept(false);
       return;
@@ -150,10 +164,14 @@ final class HeadUpdates {
                 snapshot -> {
                   Runnable release = object.getMemory().retainSnapshot(snapshot);
                   writeCheckpoint(
-                      snapshot, firedMillis, isForced, finish.andThen(_ -> release.run()));
+                      snapshot,
+                      firedMillis,
+                      isForced,
+                      onUploadWait,
+                      finish.andThen(_ -> release.run()));
                 });
           } else {
-            writeCheckpoint(Optional.empty(), firedMillis, isForced, finish);
+            writeCheckpoint(Optional.empty(), firedMillis, isForced, onUploadWait, finish);
           }
         });
   }
@@ -387,6 +405,7 @@ final class HeadUpdates {
       Optional<StateSnapshot> snapshot,
       long firedMillis,
       boolean isForced,
+      @Nullable Runnable onUploadWait,
       Consumer<Boolean> callback) {
     if (!object.isRunning()) {
       callback.accept(false);
@@ -410,7 +429,9 @@ final class HeadUpdates {
             inlineBytes,
             wakeUp,
             UnaryOperator.identity(),
-            null),
+            null,
+            onUploadWait,
+            isForced),
         isWritten -> {
           if (isWritten) {
             host.recordEvent(snapshot.isPresent() ? "checkpoint_with_snapshot" : "checkpoint");

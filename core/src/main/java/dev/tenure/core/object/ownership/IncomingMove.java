@@ -66,6 +66,10 @@ public final class IncomingMove {
     return witness;
   }
 
+  long getSenderEpoch() {
+    return senderEpoch;
+  }
+
   public boolean isPrepared() {
     return senderEpoch != NOT_PREPARED;
   }
@@ -88,7 +92,8 @@ public final class IncomingMove {
    */
   public void prepare(
       Ownership<?> ownership, ObjectKey key, Head head, Consumer<Boolean> onPrepared) {
-    witness = ownership.getHost().witnesses().prefetchWitness(key, null);
+    HostContext<?> host = ownership.getHost();
+    witness = new HeadReplacer(host, host.urgentStore(), key).prefetchWitness(null);
     Consumer<Boolean> callback = isLoaded -> witness.await(_ -> onPrepared.accept(isLoaded));
     queue.submit(
         onEnded -> {

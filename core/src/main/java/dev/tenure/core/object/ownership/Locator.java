@@ -386,8 +386,11 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
     @Override
     public Optional<Location<R>> selectTakeoverPlacement(IncarnationId owner, int schemaVersion) {
       Member heir = host.placement().predictHeir(key, id.type(), owner);
-      if (ownership.getInheritances().hasLog(owner)
-          || (heir != null && host.placement().isOnLocalDisk(heir))) {
+      if (ownership.getInheritances().hasLog(owner)) {
+        // Any other node would return the request, so an heir that cannot host it releases first.
+        preferLocalNode();
+        return Optional.empty();
+      } else if (heir != null && host.placement().isOnLocalDisk(heir)) {
         preferLocalNode();
       } else if (heir != null && hints.hopCount() < FINAL_HOP && !isUnreachable(heir)) {
         return Optional.of(new Remote<>(heir, false));

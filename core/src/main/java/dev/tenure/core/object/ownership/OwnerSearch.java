@@ -13,10 +13,10 @@ import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -45,21 +45,19 @@ public final class OwnerSearch {
   /**
    * The result of {@link #findOwnerWithoutWitness}.
    *
+   * @param silent a peer that may run the object, and answers on no path
    * @param isDelayed whether a peer was slow, so that the bucket may have changed meanwhile
    */
-  record Finding(Optional<Member> owner, boolean isDelayed) {}
+  record Finding(Optional<Member> owner, Optional<Member> silent, boolean isDelayed) {}
 
   private enum Answer {
     OWNER,
-    /** The peer has denied the object, or is revoked. */
+    /** The peer has denied the object, is revoked, or holds no object. */
     NOT_OWNER,
     SILENT
   }
 
   private final HostContext<?> host;
-
-  /** These answered on no path, and delay no further creation until they answer again. */
-  private final Set<Member> unreachablePeers = new HashSet<>();
 
   private long windowStartNanos;
   private int callCount;
@@ -69,10 +67,7 @@ public final class OwnerSearch {
     this.windowStartNanos = host.scheduler().getMonotonicNanos();
   }
 
-  /**
-   * An owner that is told of an absent head writes its head at once. That restores it, or fences
-   * the owner if the caller has stopped waiting and created one.
-   */
+  /** An owner that is told of an absent head writes its head at once. That restores it. */
   public static void registerHandler(
       HostContext<?> host,
       Function<ObjectId, @Nullable ClaimedObject<?>> findObject,
@@ -135,28 +130,32 @@ public final class OwnerSearch {
 
   /**
    * Finds the peer that runs an object which is probably new. It waits until each peer has answered
-   * or is revoked, apart from those that are cut off.
+   * or is revoked, apart from those whose lease shows that they hold no object.
    */
   void findOwnerWithoutWitness(ObjectId objectId, Consumer<Finding> callback) {
     var finding = new Pending<Finding>();
     finding.await(callback);
-    List<Member> peers = listPeers(host);
-    unreachablePeers.removeIf(member -> !peers.contains(member));
     var slowPeers = new HashSet<Member>();
+    var silentPeers = new ArrayList<Member>();
     Countdown.runAll(
-        peers,
+        listPeers(host),
         (member, onReplied) ->
-            askUnlessCutOff(
+            askPossibleOwner(
                 objectId,
                 member,
                 () -> slowPeers.add(member),
                 answer -> {
                   if (answer == Answer.OWNER) {
-                    finding.complete(new Finding(Optional.of(member), false));
+                    finding.complete(new Finding(Optional.of(member), Optional.empty(), false));
+                  } else if (answer == Answer.SILENT) {
+                    silentPeers.add(member);
                   }
                   onReplied.run();
                 }),
-        () -> finding.complete(new Finding(Optional.empty(), !slowPeers.isEmpty())));
+        () ->
+            finding.complete(
+                new Finding(
+                    Optional.empty(), silentPeers.stream().findFirst(), !slowPeers.isEmpty())));
   }
 
   /**
@@ -205,29 +204,26 @@ public final class OwnerSearch {
             .formatted(objectId, silent.peer().name()));
   }
 
-  private void askUnlessCutOff(
+  private void askPossibleOwner(
       ObjectId objectId, Member member, Runnable onSlow, Consumer<Answer> callback) {
-    Consumer<Answer> onAnswer =
-        answer -> {
-          if (answer == Answer.SILENT) {
-            unreachablePeers.add(member);
+    Consumer<Boolean> onLease =
+        mayOwnObjects -> {
+          onSlow.run();
+          if (mayOwnObjects) {
+            askOnAnyPath(host, objectId, member, callback);
           } else {
-            unreachablePeers.remove(member);
+            callback.accept(Answer.NOT_OWNER);
           }
-          callback.accept(answer);
         };
     askDirectly(
         objectId,
         member,
         true,
         answer -> {
-          if (answer != Answer.SILENT) {
-            onAnswer.accept(answer);
-          } else if (unreachablePeers.contains(member) || host.placement().mayBeCutOff(member)) {
-            callback.accept(answer);
+          if (answer == Answer.SILENT) {
+            host.cluster().checkMayOwnObjects(member.incarnation(), onLease);
           } else {
-            onSlow.run();
-            askOnAnyPath(host, objectId, member, onAnswer);
+            callback.accept(answer);
           }
         });
   }

@@ -16,9 +16,7 @@ import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryResult.Cause;
 import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
-import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.LifecycleMarks;
-import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.StateSnapshot;
 import java.util.Optional;
@@ -173,26 +171,22 @@ public record SchemaRollback(
   }
 
   private void writeHead(Head head) {
-    if (isExpired.getAsBoolean()) {
-      callback.accept(new Success<>(Optional.empty()));
-      return;
-    }
-    host.urgentStore()
-        .writeNewEpoch(
-            getKey(),
+    new HeadReplacer(host, host.urgentStore(), getKey())
+        .replaceHead(
             status.stored(),
-            head,
-            result -> {
-              if (result instanceof HistoryStore.Written(StoredHead _)) {
-                host.witnesses()
-                    .recordHead(
-                        getKey(),
-                        head,
-                        () -> callback.accept(new Success<>(Optional.of(head.getLastPosition()))));
-              } else {
+            status.witness(),
+            onHead -> {
+              if (isExpired.getAsBoolean()) {
                 callback.accept(new Success<>(Optional.empty()));
+              } else {
+                onHead.accept(head);
               }
-            });
+            },
+            result ->
+                callback.accept(
+                    new Success<>(
+                        Optional.of(head.getLastPosition())
+                            .filter(_ -> result instanceof HeadReplacer.Confirmed))));
   }
 
   private void refuseRestore(String reason) {

@@ -1,5 +1,7 @@
 package dev.tenure.core.object.ownership;
 
+import dev.tenure.core.bucket.BucketClient;
+import java.util.concurrent.TimeUnit;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.cluster.NodeContext;
@@ -7,25 +9,25 @@ import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
 import dev.tenure.core.model.TaskLimiter;
-import dev.tenure.core.port.Bucket;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes all of a node's writes of witnesses (R18). Those of confirmed heads are stored in the
- * background, and of those that wait for one object, only their merge.
+ * Stores witnesses in the background (R18), and of those that wait for one object, only their
+ * merge. {@link HeadReplacer} stores those that an epoch waits for.
  *
  * <p>Thread: the event loop.
  */
 public final class WitnessWriter {
   /** For the node. */
   private static final int MAX_CONCURRENT_WRITES = 64;
+
+  private static final long TRANSFER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   private final NodeContext node;
   private final TaskLimiter limiter;
@@ -69,6 +71,29 @@ public final class WitnessWriter {
                 }));
   }
 
+  /**
+   * Stores the witness of a transfer (R19) after a delay, because it would fail the CAS that the
+   * target waits for.
+   */
+  void recordTransfer(ObjectKey objectKey, Head head, long senderEpoch, Runnable onResolved) {
+    var isStored = new Pending<Boolean>();
+    pendingWrites.put(objectKey, isStored);
+    isStored.await(_ -> pendingWrites.remove(objectKey, isStored));
+    isStored.await(_ -> onResolved.run());
+    BucketClient bucket = node.backgroundBucket();
+    int format = node.enabledFormat().getVersion();
+    Consumer<Runnable> confirm =
+        onEnded -> {
+          isStored.await(_ -> onEnded.run());
+          bucket.get(
+              HeadWitness.PREFIX + objectKey,
+              found ->
+                  HeadWitness.confirmHead(
+                      bucket, objectKey, format, found, head, senderEpoch, isStored::complete));
+        };
+    node.scheduler().schedule(TRANSFER_DELAY_NANOS, () -> limiter.submit(confirm));
+  }
+
   /** Runs {@code onStored} once the bucket has the latest witness that was recorded here. */
   void waitForWitness(ObjectKey objectKey, Runnable onStored) {
     Pending<Boolean> isStored = pendingWrites.get(objectKey);
@@ -77,44 +102,6 @@ public final class WitnessWriter {
     } else {
       isStored.await(_ -> onStored.run());
     }
-  }
-
-  /** Like {@link #confirmHead}, for a head that another node has written. */
-  public void confirmClaim(ObjectKey objectKey, Head head, Runnable onDone) {
-    confirmHead(objectKey, prefetchWitness(objectKey, null), head, _ -> onDone.run());
-  }
-
-  /**
-   * Reads the witness beside the CAS of a claim, so that {@link #confirmHead} adds one round trip.
-   *
-   * @param known the result of an earlier read, if any
-   */
-  Pending<Optional<Bucket.Found>> prefetchWitness(
-      ObjectKey objectKey, @Nullable HeadWitness known) {
-    var found = new Pending<Optional<Bucket.Found>>();
-    if (HeadWitness.ABSENT.equals(known)) {
-      found.complete(Optional.empty());
-    } else {
-      node.objectBucket().get(HeadWitness.PREFIX + objectKey, found::complete);
-    }
-    return found;
-  }
-
-  /** Runs {@link HeadWitness#confirmHead} at once, because clients wait. */
-  void confirmHead(
-      ObjectKey objectKey,
-      Pending<Optional<Bucket.Found>> prefetched,
-      Head head,
-      Consumer<Boolean> callback) {
-    prefetched.await(
-        found ->
-            HeadWitness.confirmHead(
-                node.objectBucket(),
-                objectKey,
-                node.enabledFormat().getVersion(),
-                found,
-                head,
-                callback));
   }
 
   /** Tells the commands that no member runs the damaged object of {@code witness}. */

@@ -1,5 +1,6 @@
 package dev.tenure.core.storage.history;
 
+import java.util.function.Predicate;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.bucket.BucketClient;
@@ -151,15 +152,15 @@ public record HeadWitness(
   }
 
   /**
-   * Whether {@code head} is a claim of an earlier head than this witness's. A rollback restores an
-   * ETag too, so the CAS of such a claim can succeed.
+   * Whether the epoch of {@code head} follows an earlier head than this witness's. A rollback
+   * restores an ETag too, so the CAS of such a claim or schema rollback can succeed.
    */
   private boolean isSkippedByClaim(Head head) {
-    if (head.owner() == null || epoch > head.epoch()) {
+    if (!head.isLive() || epoch > head.epoch()) {
       return false;
     }
     return epoch == head.epoch()
-        ? owner != null && !owner.equals(head.owner())
+        ? owner != null && head.owner() != null && !owner.equals(head.owner())
         : Math.max(firstRevision, minRevision) >= head.revision()
             || head.findUnexplainedLoss(lastPosition) != null;
   }
@@ -256,13 +257,15 @@ public record HeadWitness(
   public void store(
       BucketClient bucket, ObjectKey objectKey, int enabledFormat, Consumer<Boolean> callback) {
     String key = PREFIX + objectKey;
-    bucket.get(key, found -> replace(bucket, key, enabledFormat, found, null, callback));
+    bucket.get(key, found -> replace(bucket, key, enabledFormat, found, _ -> false, callback));
   }
 
   /**
    * Stores the witness of {@code head}, unless the bucket's is ahead of that head.
    *
    * @param expected an earlier read of the witness, which may be stale
+   * @param previousEpoch no epoch above it is known to precede {@code head}. A witness of one may be
+   *     from a claim of an earlier head that the bucket has put back, and refuses {@code head} too.
    * @param callback gets whether the witness confirms {@code head}
    */
   public static void confirmHead(
@@ -271,8 +274,12 @@ public record HeadWitness(
       int enabledFormat,
       Optional<Bucket.Found> expected,
       Head head,
+      long previousEpoch,
       Consumer<Boolean> callback) {
-    of(head).replace(bucket, PREFIX + objectKey, enabledFormat, expected, head, callback);
+    Predicate<HeadWitness> isRefusing =
+        stored ->
+            stored.isAheadOf(head) || (stored.lacksEpochOf(head) && stored.epoch > previousEpoch);
+    of(head).replace(bucket, PREFIX + objectKey, enabledFormat, expected, isRefusing, callback);
   }
 
   /**
@@ -288,7 +295,7 @@ public record HeadWitness(
     bucket.get(
         key,
         found -> {
-          IntConsumer store = format -> witness.replace(bucket, key, format, found, head, callback);
+          IntConsumer store = format -> witness.replace(bucket, key, format, found, stored -> stored.isAheadOf(head), callback);
           if (decode(found).hasBaselineFormat()) {
             readEnabledFormat(bucket, store);
           } else {
@@ -312,7 +319,7 @@ public record HeadWitness(
   }
 
   public void create(BucketClient bucket, ObjectKey objectKey, int enabledFormat, Runnable onDone) {
-    replace(bucket, PREFIX + objectKey, enabledFormat, Optional.empty(), null, _ -> onDone.run());
+    replace(bucket, PREFIX + objectKey, enabledFormat, Optional.empty(), _ -> false, _ -> onDone.run());
   }
 
   private void replace(
@@ -320,10 +327,10 @@ public record HeadWitness(
       String key,
       int enabledFormat,
       Optional<Bucket.Found> found,
-      @Nullable Head checkedHead,
+      Predicate<HeadWitness> isRefusing,
       Consumer<Boolean> callback) {
     HeadWitness stored = decode(found);
-    if (checkedHead != null && stored.isAheadOf(checkedHead)) {
+    if (isRefusing.test(stored)) {
       callback.accept(false);
       return;
     }
@@ -344,7 +351,7 @@ public record HeadWitness(
             () -> {},
             outcome -> {
               if (outcome instanceof ConditionalWriter.Superseded(Bucket.Found current)) {
-                replace(bucket, key, enabledFormat, Optional.of(current), checkedHead, callback);
+                replace(bucket, key, enabledFormat, Optional.of(current), isRefusing, callback);
               } else {
                 callback.accept(stored.epoch <= epoch);
               }

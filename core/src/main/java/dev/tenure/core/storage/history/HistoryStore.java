@@ -248,7 +248,7 @@ public final class HistoryStore {
     return loadLimit;
   }
 
-  BucketClient getBucket() {
+  public BucketClient getBucket() {
     return bucket;
   }
 
