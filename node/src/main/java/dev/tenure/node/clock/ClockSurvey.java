@@ -4,10 +4,8 @@ import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.peer.Service;
-import dev.tenure.core.port.ExpiringMap;
 import dev.tenure.core.port.PeerNetwork;
 import dev.tenure.wire.ByteWriter;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
@@ -28,14 +26,12 @@ public final class ClockSurvey {
   private final Supplier<List<Member>> members;
   private final NodeClock clock;
 
-  /** A peer keeps its vote while it is slow or restarts. */
-  private final ExpiringMap<UUID, Long> offsetsByDisk;
+  private final PeerOffsets offsets = new PeerOffsets();
 
   public ClockSurvey(ClusterContext context, Supplier<List<Member>> members, NodeClock clock) {
     this.context = context;
     this.members = members;
     this.clock = clock;
-    this.offsetsByDisk = new ExpiringMap<>(context.scheduler(), Duration.ofMinutes(10));
   }
 
   public void start() {
@@ -51,13 +47,16 @@ public final class ClockSurvey {
   private void surveyPeers() {
     UUID localDiskId = context.localPeer().diskId();
     List<Member> current = members.get();
-    current.stream()
-        .map(Member::peer)
-        .filter(peer -> !peer.diskId().equals(localDiskId))
-        // The successors in the members' order come first.
-        .sorted(Comparator.comparing(peer -> peer.diskId().compareTo(localDiskId) < 0))
-        .limit(MAX_PEER_COUNT)
-        .forEach(this::readClock);
+    List<Peer> voters =
+        current.stream()
+            .map(Member::peer)
+            .filter(peer -> !peer.diskId().equals(localDiskId))
+            // The successors in the members' order come first.
+            .sorted(Comparator.comparing(peer -> peer.diskId().compareTo(localDiskId) < 0))
+            .limit(MAX_PEER_COUNT)
+            .toList();
+    offsets.setVoters(voters.stream().map(Peer::diskId).toList(), StoreClock.readMonotonicMillis());
+    voters.forEach(this::readClock);
     updateVote();
     context
         .scheduler()
@@ -77,14 +76,16 @@ public final class ClockSurvey {
             reply -> {
               long roundTripMillis = StoreClock.readMonotonicMillis() - sendMillis;
               if (reply.isPresent() && roundTripMillis <= MAX_ROUND_TRIP_MILLIS) {
-                offsetsByDisk.put(
-                    peer.diskId(), reply.get().readLong() - sendMillis - roundTripMillis / 2);
+                offsets.recordOffset(
+                    peer.diskId(),
+                    sendMillis,
+                    reply.get().readLong() - sendMillis - roundTripMillis / 2);
                 updateVote();
               }
             });
   }
 
   private void updateVote() {
-    clock.updateVote(offsetsByDisk.streamValues().toList());
+    clock.updateVote(offsets.listOffsets());
   }
 }

@@ -22,12 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A retention keeps every pinned state, or does not cut the history. */
 class PinRetentionTest {
-  private final ObjectFleet objects =
-      new ObjectFleet(
-          1,
-          ActivationConfig.create(Duration.ofHours(1), Duration.ofSeconds(30), 1 << 30, 1 << 30),
-          ActorConfig.createDefault(),
-          ObjectDefinition.of("test", Document::new));
+  private ObjectFleet objects = startFleet(Duration.ofSeconds(30));
 
   private static final class Document extends ScriptedObject {
     Document(ObjectContext context) {
@@ -114,6 +109,37 @@ class PinRetentionTest {
 
     objects.executeCommand(FIRST, new ObjectCommand.ApplySalvage(true));
     assertThat(objects.get(FIRST, "get").body()).isEqualTo(isWriteEarlier ? "" : "kept=1");
+  }
+
+  /** The nodes outvote the store: ahead of it, or behind it until their clocks are corrected. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsHistoryThatIsRecentByTheStoresClock(boolean wereClocksBehind) {
+    objects = startFleet(Duration.ofHours(1));
+    setWallOffset(wereClocksBehind ? Duration.ofHours(-2) : Duration.ZERO);
+    Position position = writeExpiredVersion();
+    setWallOffset(wereClocksBehind ? Duration.ZERO : Duration.ofHours(2));
+
+    causeCheckpoint();
+    objects.runFor(Duration.ofSeconds(10));
+    assertThat(objects.get(FIRST, "read " + position).body()).isEqualTo("approved");
+
+    objects.runFor(Duration.ofHours(1));
+    causeCheckpoint();
+    finishCheckpoint();
+    assertThat(objects.get(FIRST, "read " + position).status()).isNotEqualTo(200);
+  }
+
+  private void setWallOffset(Duration offset) {
+    objects.fleet.getNodes().forEach(node -> node.getLoop().setWallOffsetMillis(offset.toMillis()));
+  }
+
+  private static ObjectFleet startFleet(Duration retention) {
+    return new ObjectFleet(
+        1,
+        ActivationConfig.create(Duration.ofHours(1), retention, 1 << 30, 1 << 30),
+        ActorConfig.createDefault(),
+        ObjectDefinition.of("test", Document::new));
   }
 
   /** Returns a position that the next checkpoint with a snapshot removes. */

@@ -3,9 +3,9 @@ package dev.tenure.core.object.ownership;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.storage.history.ExpiredSnapshotSearch;
 import dev.tenure.core.storage.history.HeldHeads;
 import dev.tenure.core.storage.history.History;
-import dev.tenure.core.storage.history.HistoryCollector;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.history.HistoryRewriter;
@@ -37,12 +37,9 @@ record HistoryTrimmer(
    * time.
    */
   void findRetentionCut(Duration retention, Consumer<Manifest> callback) {
-    long timeMillis = host.scheduler().getWallMillis() - retention.toMillis();
     Manifest manifest = history.manifest();
-    new HistoryCollector(store)
-        .findRetentionCut(
-            history,
-            timeMillis,
+    new ExpiredSnapshotSearch(store, history, retention)
+        .findSnapshot(
             result -> {
               if (result instanceof Success<Optional<SnapshotRef>>(Optional<SnapshotRef> cut)
                   && cut.isPresent()) {
