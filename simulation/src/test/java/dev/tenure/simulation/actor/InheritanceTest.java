@@ -1,7 +1,5 @@
 package dev.tenure.simulation.actor;
 
-import dev.tenure.wire.ServerFrame;
-import dev.tenure.core.storage.history.HeadWitness;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,12 +12,14 @@ import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.object.salvage.LogRepair;
 import dev.tenure.core.storage.history.BucketHistories;
 import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.OwnerResolver;
 import dev.tenure.simulation.fleet.DataDirectory;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.objects.BucketAccess;
 import dev.tenure.wire.FormatVersion;
+import dev.tenure.wire.ServerFrame;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -153,7 +153,10 @@ public class InheritanceTest extends DamageFixture {
     SimulatedNode owner = objects.findOwner(FIRST);
     objects.connect(FIRST, "client").waitFor(ServerFrame.Welcome.class);
     long epoch = objects.readHead(FIRST).epoch();
-    objects.fleet.getNodes().forEach(node -> node.getBucketFaults().conflictingPrefix = HeadWitness.PREFIX);
+    objects
+        .fleet
+        .getNodes()
+        .forEach(node -> node.getBucketFaults().conflictingPrefix = HeadWitness.PREFIX);
 
     owner.shutDown(() -> {});
     objects.waitUntil("the transfer is stored", () -> objects.readHead(FIRST).epoch() > epoch);

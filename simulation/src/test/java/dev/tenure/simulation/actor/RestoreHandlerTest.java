@@ -133,7 +133,19 @@ class RestoreHandlerTest {
   }
 
   @Test
-  void servesNothingUntilTheHandlerHasSucceededForEachRestore() {
+  void callsTheHandlerOfEachOfTwoRestoresOnItsOwnState() {
+    Position first = fleet.post(FIRST, "put title first;put calls a").position();
+    Position second = fleet.post(FIRST, "put title second;put calls b").position();
+
+    restoreState(first);
+    restoreState(second);
+
+    assertThat(fleet.get(FIRST, "get").body()).isEqualTo("calls=bx title=second");
+    assertThat(restores).extracting(Restore::source).containsExactly(first, second);
+  }
+
+  @Test
+  void servesNothingUntilTheHandlerHasSucceededForTheLastRestore() {
     Position first = fleet.post(FIRST, "put title first").position();
     Position second = fleet.post(FIRST, "put title second").position();
     restoreScript = "throw";
@@ -145,8 +157,8 @@ class RestoreHandlerTest {
     restoreScript = "append calls x";
     fleet.runFor(Duration.ofMinutes(1));
 
-    assertThat(restores).extracting(Restore::source).containsExactly(first, second);
-    assertThat(fleet.get(FIRST, "get").body()).isEqualTo("calls=xx title=second");
+    assertThat(restores).containsExactly(new Restore(second, second));
+    assertThat(fleet.get(FIRST, "get").body()).isEqualTo("calls=x title=second");
   }
 
   @Test

@@ -11,8 +11,12 @@ import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.storage.history.HeadStatus;
 import dev.tenure.core.storage.history.HeadWitness;
+import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryPoint;
+import dev.tenure.core.storage.history.HistoryVerifier;
+import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.objects.BucketAccess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,13 +94,46 @@ class SchemaRollbackTest extends DamageFixture {
   }
 
   @Test
-  void neverRunsARestoredLaterStateOnTheOldCode() {
+  void refusesAStateOfTheLaterVersionForARunningObject() {
     deployVersion(1, false);
     checkCommand(createRestore(beforeMigration));
 
+    checkFailure(createRestore(afterMigration), "choose a position before its migration");
+
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1");
+  }
+
+  @Test
+  void movesARestoredLaterStateToANodeThatRunsItsVersion() {
+    deployVersion(1, false);
+    checkCommand(createRestore(beforeMigration));
+    objects.get(FIRST, "get");
+    objects.fleet.setApplicationFactory(_ -> Application.of(createDefinition(2)));
+    SimulatedNode upgraded = objects.fleet.addNode("zone-0");
+    objects.runFor(Duration.ofSeconds(5));
+
     checkCommand(createRestore(afterMigration));
 
-    assertThat(objects.get(FIRST, "get").body()).contains("has schema version 2");
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1 b=2 migrations=1");
+    assertThat(objects.findOwner(FIRST)).isSameAs(upgraded);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stampsNoRestoreBeforeTheLastWrite(boolean isRollback) {
+    if (isRollback) {
+      deployVersion(1, false);
+    }
+    long earlierMillis = objects.world.getWallMillis() - Duration.ofMinutes(30).toMillis();
+    objects.fleet.getNodes().forEach(node -> node.getLoop().setWallOffsetMillis(-3_600_000));
+
+    checkCommand(createRestore(beforeMigration));
+
+    var access = new BucketAccess(getBucket());
+    var history = new History(KEY, objects.readHead(FIRST).manifest());
+    ObjectState state =
+        access.read(callback -> HistoryVerifier.verify(access.store, history, callback));
+    assertThat(state.getTimeMillis()).isGreaterThan(earlierMillis);
   }
 
   /**

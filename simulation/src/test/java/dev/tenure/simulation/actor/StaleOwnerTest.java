@@ -1,6 +1,5 @@
 package dev.tenure.simulation.actor;
 
-import dev.tenure.core.storage.history.Head;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.object.ownership.ActivationConfig;
+import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.HistoryPoint;
@@ -45,7 +45,10 @@ class StaleOwnerTest {
       String headKey = HistoryKeys.getHeadKey(KEY);
       Head claimed = objects.readHead(FIRST);
       byte[] head =
-          claimed.advance(claimed.manifest(), 0).withNewEpoch(FIRST, null, 0).encode(KEY, new UUID(1, 1));
+          claimed
+              .advance(claimed.manifest(), 0)
+              .withNewEpoch(FIRST, null, 0)
+              .encode(KEY, new UUID(1, 1));
       objects.fleet.getBucket().replaceKeys(headKey, Map.of(headKey, head));
     }
 

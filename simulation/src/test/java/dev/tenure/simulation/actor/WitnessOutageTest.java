@@ -1,6 +1,5 @@
 package dev.tenure.simulation.actor;
 
-import dev.tenure.wire.FormatVersion;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.fleet.SimulationConfigs;
 import dev.tenure.simulation.port.BucketFaults;
+import dev.tenure.wire.FormatVersion;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -116,7 +116,9 @@ class WitnessOutageTest extends DamageFixture {
     }
     objects.waitUntil("the epoch has risen", () -> objects.readHead(FIRST).epoch() > epoch);
     objects.runFor(Duration.ofMillis(200));
-    boolean hasHeir = format >= FormatVersion.SUCCESSION && (change == Change.FAILOVER || change == Change.FAILURE_AFTER_FAILOVER);
+    boolean hasHeir =
+        format >= FormatVersion.SUCCESSION
+            && (change == Change.FAILOVER || change == Change.FAILURE_AFTER_FAILOVER);
     assertThat(objects.findResidentOwner(FIRST).isPresent()).isEqualTo(hasHeir);
     if (change == Change.FAILURE_AFTER_MOVE || change == Change.FAILURE_AFTER_FAILOVER) {
       objects.fleet.getReadyNodes().stream()

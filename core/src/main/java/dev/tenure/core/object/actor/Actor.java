@@ -12,6 +12,7 @@ import dev.tenure.core.object.model.TypeOptions;
 import dev.tenure.core.object.ownership.OwnedObject;
 import dev.tenure.core.object.ownership.ResidentObject;
 import dev.tenure.core.object.script.ScriptEvent;
+import dev.tenure.core.object.turn.ActivationWork;
 import dev.tenure.core.object.turn.ActorHandle;
 import dev.tenure.core.object.turn.AlarmWork;
 import dev.tenure.core.object.turn.CallHandler;
@@ -241,6 +242,15 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
   @Override
   public void requestPurge(PurgeRequest request, Consumer<Optional<HostError>> callback) {
     wakeUpTimer.getPurge().requestPurge(request, callback);
+  }
+
+  @Override
+  public void reportPendingRestore(Runnable onEnded) {
+    if (wakeUpTimer.hasRestoreNotice()) {
+      enqueue(new ActivationWork(onEnded));
+    } else {
+      onEnded.run();
+    }
   }
 
   @Override

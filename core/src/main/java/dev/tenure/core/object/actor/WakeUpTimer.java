@@ -53,6 +53,10 @@ final class WakeUpTimer {
     this.actor = actor;
   }
 
+  boolean hasRestoreNotice() {
+    return hasRestoreNotice;
+  }
+
   /** Reads {@code state}, between turns. */
   void refresh(StateView state) {
     boolean wasDeleted = isDeleted;

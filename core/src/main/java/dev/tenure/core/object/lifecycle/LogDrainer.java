@@ -104,7 +104,8 @@ public final class LogDrainer {
             retryLater(damaged.reason());
         case Success<HeadStatus>(HeadStatus.Intact intact)
             when isWitnessLagging(intact.witness(), intact.stored().head()) ->
-            replacer.confirmEpoch(intact.stored(), intact.witness(), this::checkHead, _ -> checkHead());
+            replacer.confirmEpoch(
+                intact.stored(), intact.witness(), this::checkHead, _ -> checkHead());
         case Success<HeadStatus>(HeadStatus status) ->
             checkNeedsTail(
                 status,

@@ -35,17 +35,34 @@ final class RestoreCommands<R extends ResidentObject> {
       HistoryPoint point,
       LongSupplier deadline,
       Consumer<Result> callback) {
-    object.readState(
-        point,
-        result -> {
-          if (result instanceof Failure<RestoredState> failure
-              && !object.canRetryWithoutState(failure)) {
-            callback.accept(toResult(failure));
-          } else {
-            editRunner.prepareStop(
-                object, deadline, () -> finishRestore(object, point, result, deadline, callback));
-          }
-        });
+    // The handler of an earlier restore must run on the state of that restore.
+    var isReported = new Pending<Boolean>();
+    object.getResident().reportPendingRestore(() -> isReported.complete(true));
+    if (!isReported.isComplete()) {
+      object.awaitEnding(_ -> isReported.complete(false));
+    }
+    isReported.await(
+        _ ->
+            object.readState(
+                point, result -> checkState(object, point, result, deadline, callback)));
+  }
+
+  private void checkState(
+      ClaimedObject<R> object,
+      HistoryPoint point,
+      HistoryResult<RestoredState> result,
+      LongSupplier deadline,
+      Consumer<Result> callback) {
+    if (result instanceof Failure<RestoredState> failure && !object.canRetryWithoutState(failure)) {
+      callback.accept(toResult(failure));
+    } else if (result instanceof Success<RestoredState>(RestoredState old)
+        && object.findSchemaRefusal(old) instanceof Failure<?> refusal) {
+      old.reservation().release();
+      callback.accept(toResult(refusal));
+    } else {
+      editRunner.prepareStop(
+          object, deadline, () -> finishRestore(object, point, result, deadline, callback));
+    }
   }
 
   private void finishRestore(

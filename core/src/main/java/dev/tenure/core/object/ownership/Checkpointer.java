@@ -1,8 +1,8 @@
 package dev.tenure.core.object.ownership;
 
-import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
+import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.InvariantViolationException;
@@ -300,13 +300,17 @@ final class Checkpointer {
 
   private void waitForSegment(long offset, int remainingPollCount, Runnable onEnded) {
     ReplicatedLog log = ownership.getLog();
-    if (remainingPollCount == 0 || isInSegment(offset) || log.isBucketFailing() || !log.hasCapacity()) {
+    if (remainingPollCount == 0
+        || isInSegment(offset)
+        || log.isBucketFailing()
+        || !log.hasCapacity()) {
       onEnded.run();
     } else {
       ownership
           .getHost()
           .scheduler()
-          .schedule(UPLOAD_POLL_NANOS, () -> waitForSegment(offset, remainingPollCount - 1, onEnded));
+          .schedule(
+              UPLOAD_POLL_NANOS, () -> waitForSegment(offset, remainingPollCount - 1, onEnded));
     }
   }
 
@@ -348,7 +352,13 @@ final class Checkpointer {
                   .advance(manifest, Math.max(loggedSchemaVersion, editSchemaVersion))
                   .raiseErasureLimit(loggedLimit)
                   .withIndexedWakeUp(request.wakeUp().indexedMillis());
-          Runnable write = () -> replaceHead(request.store(), changeOwner(request, head), request.precedesRelease(), callback);
+          Runnable write =
+              () ->
+                  replaceHead(
+                      request.store(),
+                      changeOwner(request, head),
+                      request.precedesRelease(),
+                      callback);
           if (request.onUploadWait() != null && mayDeferWitness(stored.head(), head)) {
             request.onUploadWait().run();
             waitForSegment(lastUploadingOffset, MAX_UPLOAD_POLL_COUNT, write);
@@ -466,7 +476,8 @@ final class Checkpointer {
         historyPurpose);
   }
 
-  private void replaceHead(HistoryStore store, Head head, boolean precedesRelease, Consumer<Boolean> callback) {
+  private void replaceHead(
+      HistoryStore store, Head head, boolean precedesRelease, Consumer<Boolean> callback) {
     if (ownership.isEnded()) {
       return;
     }
@@ -509,7 +520,10 @@ final class Checkpointer {
       storeWitness(HeadWitness.createForCollection(head), () -> deleteDroppedBlobs(before, head));
     } else if (head.epoch() > previous.epoch()) {
       Runnable releaseFloor = ownership.holdFloor(getFirstRequiredOffset());
-      ownership.getHost().witnesses().recordTransfer(objectKey, head, previous.epoch(), releaseFloor);
+      ownership
+          .getHost()
+          .witnesses()
+          .recordTransfer(objectKey, head, previous.epoch(), releaseFloor);
     } else if (mayDeferWitness(previous, head) && isInSegment(lastUploadingOffset)) {
       unwitnessedOffset = lastUploadingOffset;
     } else if (mayDeferWitness(previous, head) && precedesRelease) {

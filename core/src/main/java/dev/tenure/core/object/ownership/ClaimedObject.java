@@ -16,7 +16,6 @@ import dev.tenure.core.object.model.PurgeRequest;
 import dev.tenure.core.object.ownership.HeadUpdates.ReleaseKind;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.storage.history.Claim;
-import dev.tenure.core.storage.history.CopyMarks;
 import dev.tenure.core.storage.history.ErasureLimit;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.History;
@@ -29,6 +28,7 @@ import dev.tenure.core.storage.history.LostWrites;
 import dev.tenure.core.storage.history.Manifest;
 import dev.tenure.core.storage.history.RestoredState;
 import dev.tenure.core.storage.history.StoredHead;
+import dev.tenure.core.storage.state.Deduplication;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.core.storage.state.WriteRecord;
@@ -61,13 +61,12 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
 
   /** What is kept of a dropped state. */
   private record LastMarks(
-      boolean isDeleted, PurgeRequest purge, int schemaVersion, boolean hasPartialCopy) {
+      boolean isDeleted, PurgeRequest purge, RestoreEdit.DroppedState dropped) {
     LastMarks(ObjectState state) {
       this(
           state.getSystemValue(LifecycleMarks.DELETED) != null,
           PurgeMarks.getRequest(state),
-          state.getSchemaVersion(),
-          CopyMarks.hasPartialCopy(state));
+          new RestoreEdit.DroppedState(state, state.getSchemaVersion()));
     }
   }
 
@@ -89,6 +88,7 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
   private @Nullable LastMarks lastMarks;
   private @Nullable LoadMemory reloadMemory;
   private long stateBytes;
+  private long lastRecordMillis;
 
   private boolean isRunning = true;
   private boolean hasStopped;
@@ -123,6 +123,7 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
     this.memory = new ObjectMemory(host.node().memory(), ownership.getMemoryTotals());
     this.state = state;
     this.stateBytes = state.getByteSize();
+    this.lastRecordMillis = state.getTimeMillis();
   }
 
   void start(Reservation loaded) {
@@ -231,6 +232,7 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
   public long append(WriteRecord record) {
 
     long bufferedBytes = checkpointer.getBufferedBytes();
+    lastRecordMillis = record.timeMillis();
     long offset = checkpointer.append(record, getState().getByteSize());
 
     memory.handleWrite(
@@ -305,7 +307,7 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
                     updates.purgeAndRelease(
                         request,
                         request.includes(marks.purge()),
-                        marks.schemaVersion(),
+                        marks.dropped().schemaVersion(),
                         purged -> {
                           if (purged instanceof Failure<Head>) {
                             ownership.getFailedPurges().put(id, true);
@@ -380,8 +382,6 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
 
   /** Releases the object, and adds the records of {@code edit} in the same CAS. */
   public void releaseWithEdit(StateEdit edit, Consumer<Failure<?>> onFailure) {
-    long epoch = getEpoch();
-    long nowMillis = host.scheduler().getWallMillis();
     Consumer<StateSnapshot> applyEdit =
         last -> {
           if (last.getSystemValue(LifecycleMarks.DELETED) != null) {
@@ -396,7 +396,7 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
                   onFailure.accept(failure);
                   writeRelease(ReleaseKind.URGENT);
                 } else {
-                  writeEdit(edit, last, epoch, nowMillis);
+                  writeEdit(edit, last);
                 }
               });
         };
@@ -409,6 +409,12 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
             applyEdit.accept(state.snapshot());
           }
         });
+  }
+
+  /** See {@link RestoreEdit#findSchemaRefusal}. */
+  public @Nullable Failure<?> findSchemaRefusal(RestoredState old) {
+    return new RestoreEdit(old.state().snapshot(), getResident().getTypeOptions(), null)
+        .findSchemaRefusal(host, id, getSchemaVersion());
   }
 
   public boolean canRetryWithoutState(Failure<?> failure) {
@@ -442,15 +448,17 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
                   case Failure<RestoredState> failure -> fail.accept(failure);
                   case Success<RestoredState>(RestoredState old) -> {
                     awaitEnding(_ -> old.reservation().release());
-                    writeEdit(
-                        new RestoreEdit(
-                            old.state().snapshot(),
-                            getResident().getTypeOptions(),
-                            new RestoreEdit.DroppedState(
-                                marks.schemaVersion(), marks.hasPartialCopy())),
-                        null,
-                        getEpoch(),
-                        host.scheduler().getWallMillis());
+                    Failure<?> refusal = findSchemaRefusal(old);
+                    if (refusal != null) {
+                      fail.accept(refusal);
+                    } else {
+                      writeEdit(
+                          new RestoreEdit(
+                              old.state().snapshot(),
+                              getResident().getTypeOptions(),
+                              marks.dropped()),
+                          null);
+                    }
                   }
                 }
               });
@@ -477,15 +485,22 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
         HistoryResult.Cause.NOT_IN_HISTORY, "object " + id + " has deleted itself");
   }
 
+  /** Returns the time of a record that a command adds. */
+  long selectRecordMillis() {
+    return Deduplication.selectRecordMillis(lastRecordMillis, host.scheduler().getWallMillis());
+  }
+
   /** {@code last} becomes the node's image. It is null if the state was dropped. */
-  private void writeEdit(StateEdit edit, @Nullable StateSnapshot last, long epoch, long nowMillis) {
+  private void writeEdit(StateEdit edit, @Nullable StateSnapshot last) {
+    long epoch = getEpoch();
+    long timeMillis = selectRecordMillis();
     StateSnapshot base = last == null ? StateSnapshot.createEmpty(getLastPosition()) : last;
     if (edit.needsWakeUp()) {
-      updates.requestWakeUp(nowMillis);
+      updates.requestWakeUp(host.scheduler().getWallMillis());
     }
     host.scheduler()
         .runInBackground(
-            () -> edit.createRecords(base, epoch, nowMillis),
+            () -> edit.createRecords(base, epoch, timeMillis),
             records -> updates.writeRelease(ReleaseKind.URGENT, last, records));
   }
 

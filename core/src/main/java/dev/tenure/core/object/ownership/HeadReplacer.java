@@ -92,7 +92,8 @@ public record HeadReplacer(HostContext<?> host, HistoryStore store, ObjectKey ob
         };
     prefetched.await(
         found ->
-            HeadWitness.confirmHead(store.getBucket(), objectKey, format, found, head, previousEpoch, onResult));
+            HeadWitness.confirmHead(
+                store.getBucket(), objectKey, format, found, head, previousEpoch, onResult));
   }
 
   /**
@@ -162,7 +163,11 @@ public record HeadReplacer(HostContext<?> host, HistoryStore store, ObjectKey ob
           switch (result) {
             case HistoryStore.Written(StoredHead written) ->
                 confirmHead(
-                    head, stored.head().epoch(), prefetched, () -> callback.accept(new Confirmed(written)), callback);
+                    head,
+                    stored.head().epoch(),
+                    prefetched,
+                    () -> callback.accept(new Confirmed(written)),
+                    callback);
             case HistoryStore.Replaced(HistoryResult<StoredHead> current) ->
                 callback.accept(new Replaced(current));
           }

@@ -123,13 +123,15 @@ final class HeadUpdates {
   }
 
   /**
-   * Queues a checkpoint that nobody waits for, and that may therefore wait for a segment unless it is large.
+   * Queues a checkpoint that nobody waits for, and that may therefore wait for a segment unless it
+   * is large.
    *
    * @param onUploadWait see {@link Checkpointer.Request}
    */
   void runBackgroundCheckpoint(Runnable onUploadWait, Runnable onDone) {
     boolean isLarge = checkpointer.getBufferedBytes() >= host.config().checkpointBytes();
-    queueCheckpoint(ResidentObject.NO_WAKE_UP, false, isLarge ? null : onUploadWait, _ -> onDone.run());
+    queueCheckpoint(
+        ResidentObject.NO_WAKE_UP, false, isLarge ? null : onUploadWait, _ -> onDone.run());
   }
 
   /** Writes the head while the object still runs, even if nothing is new. */
@@ -283,7 +285,7 @@ final class HeadUpdates {
               isLastRequest && result instanceof HistoryResult.Success<Head>
                   ? HostWrites.createRecords(
                       position,
-                      host.scheduler().getWallMillis(),
+                      object.selectRecordMillis(),
                       schemaVersion,
                       List.of(batch).iterator())
                   : null);

@@ -1,10 +1,12 @@
 package dev.tenure.core.object.ownership;
 
+import dev.tenure.api.ObjectId;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.cluster.placement.Placement;
+import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.storage.history.BatchStore;
@@ -53,6 +55,18 @@ public record HostContext<R extends ResidentObject>(
 
   public Cluster cluster() {
     return node.cluster();
+  }
+
+  /** Returns the version that this node runs for the type of {@code id}, or 0. */
+  int getSchemaVersion(ObjectId id) {
+    return factory.getSchemaVersions().getOrDefault(id.type(), 0);
+  }
+
+  /** Whether this node or another member runs {@code version} of the type of {@code id}. */
+  boolean canRunSchemaVersion(ObjectId id, int version) {
+    return getSchemaVersion(id) >= version
+        || placement.chooseTarget(ObjectKey.of(id), id.type(), version, placement::isOnLocalDisk)
+            != null;
   }
 
   public void recordEvent(String eventName) {

@@ -83,6 +83,11 @@ public interface ResidentObject {
    */
   void requestPurge(PurgeRequest request, Consumer<Optional<HostError>> callback);
 
+  /**
+   * Runs {@code onRestore} if a restore awaits it. {@code onEnded} also runs if the handler fails.
+   */
+  void reportPendingRestore(Runnable onEnded);
+
   /** Lets the application delete the object, or refuse to. */
   void requestDeletion(Consumer<HostError> onRefused);
 }

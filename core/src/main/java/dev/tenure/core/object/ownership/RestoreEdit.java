@@ -1,11 +1,14 @@
 package dev.tenure.core.object.ownership;
 
 import dev.tenure.api.KeyRange;
+import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.api.Restore;
 import dev.tenure.core.object.model.SystemKeys;
 import dev.tenure.core.object.model.TypeOptions;
 import dev.tenure.core.storage.history.CopyMarks;
+import dev.tenure.core.storage.history.HistoryResult.Cause;
+import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HostWrites;
 import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.history.RestoreMarks;
@@ -37,7 +40,12 @@ import org.jspecify.annotations.Nullable;
 public record RestoreEdit(StateSnapshot target, TypeOptions options, @Nullable DroppedState dropped)
     implements StateEdit {
   /** What the edit needs of a state that is no longer in memory. */
-  public record DroppedState(int schemaVersion, boolean hasPartialCopy) {}
+  public record DroppedState(
+      int schemaVersion, boolean hasPartialCopy, List<Restore> pendingRestores) {
+    DroppedState(StateView state, int schemaVersion) {
+      this(schemaVersion, CopyMarks.hasPartialCopy(state), RestoreNotices.listPending(state));
+    }
+  }
 
   @Override
   public Iterator<WriteRecord> createRecords(StateSnapshot current, long epoch, long timeMillis) {
@@ -57,8 +65,10 @@ public record RestoreEdit(StateSnapshot target, TypeOptions options, @Nullable D
         selectSchemaVersion(dropped == null ? current.getSchemaVersion() : dropped.schemaVersion());
     marks.add(keepsSchemaVersion() ? SystemKeys.NO_CHANGE : createMigrationMark());
     if (options.handlesRestore()) {
-      marks.add(
-          RestoreNotices.createAddition(new Restore(target.getPosition(), current.getPosition())));
+      marks.addAll(
+          RestoreNotices.createReplacement(
+              dropped == null ? RestoreNotices.listPending(current) : dropped.pendingRestores(),
+              new Restore(target.getPosition(), current.getPosition())));
     }
 
     List<Operation> clearing =
@@ -79,7 +89,20 @@ public record RestoreEdit(StateSnapshot target, TypeOptions options, @Nullable D
     return options.handlesRestore();
   }
 
-  int selectSchemaVersion(int currentVersion) {
+  /** Returns why the object would not run after this edit, if no member has its schema version. */
+  public <T> @Nullable Failure<T> findSchemaRefusal(
+      HostContext<?> host, ObjectId id, int currentVersion) {
+    int version = selectSchemaVersion(currentVersion);
+    if (host.canRunSchemaVersion(id, version)) {
+      return null;
+    }
+    return new Failure<>(
+        Cause.NOT_IN_HISTORY,
+        "object %s would have schema version %d at %s, and this node runs %d; choose a position before its migration"
+            .formatted(id, version, target.getPosition(), host.getSchemaVersion(id)));
+  }
+
+  private int selectSchemaVersion(int currentVersion) {
     return keepsSchemaVersion() ? currentVersion : target.getSchemaVersion();
   }
 

@@ -6,7 +6,6 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.ObjectKey;
-import dev.tenure.core.storage.history.CopyMarks;
 import dev.tenure.core.storage.history.EditUploader;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadStatus;
@@ -17,6 +16,7 @@ import dev.tenure.core.storage.history.HistoryResult.Cause;
 import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.history.LifecycleMarks;
+import dev.tenure.core.storage.state.Deduplication;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.StateSnapshot;
 import java.util.Optional;
@@ -69,11 +69,7 @@ public record SchemaRollback(
 
   private boolean isRefused(Head head) {
     return host.factory().getSchemaVersions().containsKey(id.type())
-        && getLocalVersion() < head.schemaVersion()
-        && host.placement()
-                .chooseTarget(
-                    getKey(), id.type(), head.schemaVersion(), host.placement()::isOnLocalDisk)
-            == null;
+        && !host.canRunSchemaVersion(id, head.schemaVersion());
   }
 
   private void takeOver(Head head, Runnable onHosted) {
@@ -117,39 +113,41 @@ public record SchemaRollback(
                 readTarget(
                     base,
                     history,
-                    new RestoreEdit.DroppedState(
-                        current.getSchemaVersion(), CopyMarks.hasPartialCopy(current)));
+                    new RestoreEdit.DroppedState(current, current.getSchemaVersion()),
+                    current.getTimeMillis());
               }
             }));
   }
 
-  private void readTarget(Head base, History history, RestoreEdit.DroppedState dropped) {
+  private void readTarget(
+      Head base, History history, RestoreEdit.DroppedState dropped, long lastRecordMillis) {
     var memory = new LoadMemory(host, id, MemoryPurpose.LOAD);
     Consumer<ObjectState> restore =
         target -> {
           var edit =
               new RestoreEdit(target.snapshot(), host.factory().getTypeOptions(id.type()), dropped);
-          int version = edit.selectSchemaVersion(dropped.schemaVersion());
-          if (version > getLocalVersion()) {
+          Failure<Optional<Position>> refusal =
+              edit.findSchemaRefusal(host, id, dropped.schemaVersion());
+          if (refusal != null) {
             memory.close();
-            refuseRestore(
-                "would have schema version %d at %s, and this node runs %d; choose a position before its migration"
-                    .formatted(version, target.getPosition(), getLocalVersion()));
+            callback.accept(refusal);
           } else {
-            uploadEdit(base, edit, memory::close);
+            uploadEdit(base, edit, lastRecordMillis, memory::close);
           }
         };
     memory.buildStateAt(history, point, chain(callback, restore));
   }
 
-  private void uploadEdit(Head base, RestoreEdit edit, Runnable onUploaded) {
+  private void uploadEdit(Head base, RestoreEdit edit, long lastRecordMillis, Runnable onUploaded) {
     long nowMillis = host.scheduler().getWallMillis();
     Head head = base.withNewEpoch(id, null, nowMillis);
     host.scheduler()
         .runInBackground(
             () ->
                 edit.createRecords(
-                    StateSnapshot.createEmpty(base.getLastPosition()), head.epoch(), nowMillis),
+                    StateSnapshot.createEmpty(base.getLastPosition()),
+                    head.epoch(),
+                    Deduplication.selectRecordMillis(lastRecordMillis, nowMillis)),
             records ->
                 new EditUploader(
                         host.urgentStore(),
@@ -191,10 +189,6 @@ public record SchemaRollback(
 
   private void refuseRestore(String reason) {
     callback.accept(new Failure<>(Cause.NOT_IN_HISTORY, "object " + id + " " + reason));
-  }
-
-  private int getLocalVersion() {
-    return host.factory().getSchemaVersions().getOrDefault(id.type(), 0);
   }
 
   private ObjectKey getKey() {

@@ -1,9 +1,8 @@
 package dev.tenure.core.object.ownership;
 
-import dev.tenure.core.bucket.BucketClient;
-import java.util.concurrent.TimeUnit;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
+import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
@@ -14,6 +13,7 @@ import dev.tenure.core.storage.history.HeadWitness;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package dev.tenure.core.storage.history;
 
-import java.util.function.Predicate;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.bucket.BucketClient;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -264,8 +264,9 @@ public record HeadWitness(
    * Stores the witness of {@code head}, unless the bucket's is ahead of that head.
    *
    * @param expected an earlier read of the witness, which may be stale
-   * @param previousEpoch no epoch above it is known to precede {@code head}. A witness of one may be
-   *     from a claim of an earlier head that the bucket has put back, and refuses {@code head} too.
+   * @param previousEpoch no epoch above it is known to precede {@code head}. A witness of one may
+   *     be from a claim of an earlier head that the bucket has put back, and refuses {@code head}
+   *     too.
    * @param callback gets whether the witness confirms {@code head}
    */
   public static void confirmHead(
@@ -295,7 +296,10 @@ public record HeadWitness(
     bucket.get(
         key,
         found -> {
-          IntConsumer store = format -> witness.replace(bucket, key, format, found, stored -> stored.isAheadOf(head), callback);
+          IntConsumer store =
+              format ->
+                  witness.replace(
+                      bucket, key, format, found, stored -> stored.isAheadOf(head), callback);
           if (decode(found).hasBaselineFormat()) {
             readEnabledFormat(bucket, store);
           } else {
@@ -319,7 +323,8 @@ public record HeadWitness(
   }
 
   public void create(BucketClient bucket, ObjectKey objectKey, int enabledFormat, Runnable onDone) {
-    replace(bucket, PREFIX + objectKey, enabledFormat, Optional.empty(), _ -> false, _ -> onDone.run());
+    replace(
+        bucket, PREFIX + objectKey, enabledFormat, Optional.empty(), _ -> false, _ -> onDone.run());
   }
 
   private void replace(
