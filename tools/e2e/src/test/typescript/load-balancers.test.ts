@@ -151,6 +151,15 @@ describe.for(BALANCERS)('$program', (balancer) => {
     expect(response.headers).toMatchObject(headers);
   });
 
+  test('passes a header whose name has an underscore or a dot', async (context) => {
+    const { firstNode, objectUrl } = await startWithStubs(context);
+    const headers = { x_tenant: 'a', 'x.tenant': 'b' };
+
+    await fetch(objectUrl, { headers });
+
+    expect(firstNode.lastHeaders).toMatchObject(headers);
+  });
+
   test("passes on an object's 503 without a retry", async (context) => {
     const { firstNode, objectUrl, listRequests } = await startWithStubs(context);
     firstNode.objectStatus = 503;

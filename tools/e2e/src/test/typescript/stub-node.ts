@@ -17,6 +17,7 @@ export class StubNode {
   ignoresRequests = false;
   /** The method of each request to an object. */
   readonly requests: (string | undefined)[] = [];
+  lastHeaders: IncomingMessage['headers'] = {};
 
   /** Starts a server that runs until the test ends. */
   static async start(): Promise<StubNode> {
@@ -41,6 +42,7 @@ export class StubNode {
       return;
     }
     this.requests.push(request.method);
+    this.lastHeaders = request.headers;
     if (this.dropsNextRequest) {
       this.dropsNextRequest = false;
       request.socket.end();
