@@ -56,12 +56,13 @@ public final class BuildCommand implements Callable<Integer> {
       if (percent < 1 || percent > 100) {
         throw new OperatorException("--percent must be from 1 to 100, got " + percent);
       }
-      var files = new TreeMap<>(ApplicationJar.readEntries(baseFile));
+      var baseFiles = ApplicationJar.readEntries(baseFile);
+      var files = new TreeMap<>(baseFiles);
       files.keySet().removeIf(name -> name.startsWith(Bundle.CANDIDATE_DIRECTORY));
       candidate.forEach((name, content) -> files.put(Bundle.CANDIDATE_DIRECTORY + name, content));
       files.put(Bundle.PERCENT_NAME, Codec.STRING.encode(String.valueOf(percent)));
       try {
-        Bundle.read(files);
+        Bundle.read(baseFiles).checkNoObjectReverts(Bundle.read(files));
       } catch (IllegalArgumentException e) {
         throw new OperatorException("--base: " + e.getMessage(), e);
       }

@@ -70,6 +70,21 @@ public record Bundle(Code base, @Nullable Code candidate, int candidatePercent) 
     }
   }
 
+  /**
+   * Throws if {@code next} has other new code, and takes objects from the candidate to the base.
+   */
+  public void checkNoObjectReverts(Bundle next) {
+    if (candidate != null
+        && next.candidate != null
+        && next.candidatePercent < candidatePercent
+        && !next.candidate.digest().equals(candidate.digest())) {
+      throw new IllegalArgumentException(
+          ("it runs newer code on %d percent of the objects, and %d percent would return to its older"
+                  + " code; use a bundle that was built without --base, or a --percent of at least %1$d")
+              .formatted(candidatePercent, candidatePercent - next.candidatePercent));
+    }
+  }
+
   List<Code> listVersions() {
     return candidate == null ? List.of(base) : List.of(base, candidate);
   }

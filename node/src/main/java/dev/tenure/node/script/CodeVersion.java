@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +42,19 @@ record CodeVersion(String digest, Path directory, List<ShardWorker> workers) {
       throw new OperatorException("cannot start the application: " + cause.getMessage(), e);
     }
     return version;
+  }
+
+  /**
+   * Lowers each worker's limit by what the others hold, and returns what all hold. Other versions
+   * do not count: a process keeps the memory of an object that has moved to another version.
+   */
+  long shareMemoryLimit() {
+    long[] byteCounts = workers.stream().mapToLong(ShardWorker::readMemoryBytes).toArray();
+    long totalBytes = Arrays.stream(byteCounts).sum();
+    for (int index = 0; index < byteCounts.length; index++) {
+      workers.get(index).updateMemoryLimit(totalBytes - byteCounts[index]);
+    }
+    return totalBytes;
   }
 
   /** Ends the workers once their work has finished, and deletes the code. */

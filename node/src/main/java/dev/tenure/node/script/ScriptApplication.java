@@ -35,7 +35,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -230,12 +229,7 @@ public final class ScriptApplication {
     // What the limit allows beyond half of the budget is memory that the heap does not use.
     double budgetShare = Math.min(1, memory.getLimitBytes() / 2.0 / config.maxMemoryBytes());
     while (true) {
-      Map<ShardWorker, Long> bytesByWorker =
-          runningVersions.stream()
-              .flatMap(version -> version.workers().stream())
-              .collect(Collectors.toMap(worker -> worker, ShardWorker::readMemoryBytes));
-      long totalBytes = bytesByWorker.values().stream().mapToLong(Long::longValue).sum();
-      bytesByWorker.forEach((worker, bytes) -> worker.updateMemoryLimit(totalBytes - bytes));
+      long totalBytes = runningVersions.stream().mapToLong(CodeVersion::shareMemoryLimit).sum();
       reservation.resizeTo((long) (totalBytes * budgetShare));
       LockSupport.parkNanos(MEMORY_SAMPLE_INTERVAL.toNanos());
     }
