@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.api.Connection;
 import dev.tenure.api.ObjectContext;
 import dev.tenure.api.Position;
+import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.object.model.TypeOptions;
+import dev.tenure.simulation.fleet.DataDirectory;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ServerFrame;
@@ -76,6 +78,29 @@ class LostConnectionTest {
     fleet.runFor(Duration.ofMinutes(timeoutMinutes));
 
     assertThat(lostIds).hasSize(1).isEqualTo(openedIds);
+    assertEvents("open,lost,");
+  }
+
+  @Test
+  void reportsASocketWhoseAdmissionIsSalvaged() {
+    DataDirectory disk = fleet.loseWrites(FIRST, () -> new TestSocket(fleet, owner, FIRST, null));
+
+    fleet.returnDisk(disk);
+    fleet.runFor(Duration.ofMinutes(2));
+
+    assertEvents("open,lost,");
+  }
+
+  @Test
+  void skipsTheLostCloseOfASocketThatWasReportedAsLost() {
+    var socket = new TestSocket(fleet, owner, FIRST, null);
+    DataDirectory disk = fleet.loseWrites(FIRST, socket::disconnect);
+    assertEvents("open,lost,");
+    fleet.returnDisk(disk);
+
+    assertThat(fleet.executeCommand(FIRST, new ObjectCommand.ApplySalvage(false)))
+        .isInstanceOf(ObjectCommand.Done.class);
+
     assertEvents("open,lost,");
   }
 

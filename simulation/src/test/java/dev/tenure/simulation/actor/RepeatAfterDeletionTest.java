@@ -16,6 +16,10 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.object.model.SystemKeys;
 import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.core.storage.history.ObjectImporter;
+import dev.tenure.core.storage.state.AppliedWork;
+import dev.tenure.core.storage.state.Operation;
+import dev.tenure.core.storage.state.OperationBatch;
 import dev.tenure.simulation.actor.ObjectFleet.Answer;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketStore;
@@ -136,6 +140,25 @@ class RepeatAfterDeletionTest {
 
     checkRefused(fleet.request(FIRST, "POST", "delete-object", "key", null));
     assertThat(fleet.get(FIRST, "get").body()).isEqualTo("a=1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void refusesAnIdempotencyKeyOfAnObjectThatAnImportHasReplaced(int exportedSequence) {
+    fleet.request(FIRST, "POST", "append a 1", "key", null);
+    fleet.executeCommand(FIRST, new ObjectCommand.Delete());
+    var batch =
+        new OperationBatch(ObjectImporter.PRINCIPAL, List.of(new Operation.Put("a", toBytes("1"))));
+
+    fleet.importObject(
+        new ObjectImporter.Source(
+            FIRST,
+            1,
+            new Position(exportedSequence, exportedSequence),
+            List.of(batch),
+            AppliedWork.NONE));
+
+    checkRefused(fleet.request(FIRST, "POST", "append a 1", "key", null));
   }
 
   @Test

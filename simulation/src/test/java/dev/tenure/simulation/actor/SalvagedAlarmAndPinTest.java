@@ -115,6 +115,19 @@ class SalvagedAlarmAndPinTest {
         .isInstanceOf(ObjectCommand.Failed.class);
   }
 
+  @Test
+  void movesASalvagedPinToTheNewPositionOfItsWrite() {
+    objects.post(FIRST, "put a draft");
+    DataDirectory disk =
+        objects.loseWrites(FIRST, () -> objects.post(FIRST, "put a approved;alarm pin-approved 0"));
+
+    objects.returnDisk(disk);
+
+    Position pinned = Pins.loadPins(readState()).get("pin-approved");
+    assertThat(objects.request(FIRST, "GET", "get", null, pinned).body()).isEqualTo("a=approved");
+    assertThat(pinned.epoch()).isEqualTo(readState().getPosition().epoch());
+  }
+
   private StateView readState() {
     return objects
         .findOwner(FIRST)

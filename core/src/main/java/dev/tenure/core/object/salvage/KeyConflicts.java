@@ -34,9 +34,7 @@ final class KeyConflicts {
 
   /** Adds an {@code operation} of the history that was first written at {@code position}. */
   void addChange(Operation operation, Position position) {
-    (operation instanceof Operation.Append append
-            ? Optional.of(append.key())
-            : findOverwrittenKey(operation))
+    findChangedKey(operation)
         .map(key -> new Operation.DeleteRange(key, key + '\0'))
         .or(() -> findDeletedRange(operation))
         .ifPresent(changed -> addChangedRange(changed, position));
@@ -79,6 +77,14 @@ final class KeyConflicts {
 
   private static boolean isLater(Position position, Position other) {
     return Positions.WRITE_ORDER.compare(position, other) > 0;
+  }
+
+  private static Optional<String> findChangedKey(Operation operation) {
+    return switch (operation) {
+      case Operation.Append append -> Optional.of(append.key());
+      case Operation.Overwrite overwrite -> Optional.of(overwrite.key());
+      default -> findOverwrittenKey(operation);
+    };
   }
 
   private static Optional<String> findOverwrittenKey(Operation operation) {

@@ -1,13 +1,16 @@
 package dev.tenure.core.object.salvage;
 
+import static dev.tenure.core.object.salvage.AlarmRuns.findFiredAlarm;
+
 import dev.tenure.api.Position;
-import dev.tenure.api.Principal;
+import dev.tenure.core.storage.history.ConnectionMarks;
 import dev.tenure.core.storage.history.CopyMarks;
 import dev.tenure.core.storage.history.ImportedEpochs;
 import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.history.LostWrites;
 import dev.tenure.core.storage.history.Pins;
 import dev.tenure.core.storage.history.Positions;
+import dev.tenure.core.storage.history.RestoreNotices;
 import dev.tenure.core.storage.history.SalvageOrigin;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.StateView;
@@ -33,17 +36,23 @@ import org.jspecify.annotations.Nullable;
 public final class NewerChanges {
   private final Map<String, Position> firingsByName = new HashMap<>();
   private final Map<String, Position> replacementsByName = new HashMap<>();
+
+  /** For the system key of each lost hook, whether such a hook has run since. */
+  private final Map<String, Boolean> repetitionsByHookKey = new HashMap<>();
+
   private final boolean tracksPins;
   private Position pinChange = Position.START;
 
   /** The position of the first lost purge of earlier writes, or null. */
   private final @Nullable Position firstPurge;
 
-  private final TreeMap<Position, Long> sequencesByOrigin = new TreeMap<>(Positions.WRITE_ORDER);
+  private final TreeMap<Position, Position> replaysByOrigin = new TreeMap<>(Positions.WRITE_ORDER);
   private long firstNewerKeyWriteSequence = Long.MAX_VALUE;
 
   private final LostWrites lostWrites;
   private final KeyConflicts keyConflicts = new KeyConflicts();
+  private final DatabaseChanges databaseChanges;
+  private final ResentRequests resentRequests;
 
   /** The epochs of the lost records, and of the salvage that they repeat. */
   private final Set<Long> lostEpochs = new HashSet<>();
@@ -61,6 +70,8 @@ public final class NewerChanges {
   /** {@code lostRecords} are those of {@code lostWrites} that may be replayed. */
   public NewerChanges(LostWrites lostWrites, List<WriteRecord> lostRecords) {
     this.lostWrites = lostWrites;
+    databaseChanges = new DatabaseChanges(lostWrites);
+    resentRequests = new ResentRequests(lostWrites.records());
     tracksPins = lostRecords.stream().anyMatch(NewerChanges::replacesPins);
     firstPurge =
         lostRecords.stream()
@@ -74,6 +85,7 @@ public final class NewerChanges {
       lostEpochs.add(epoch);
       SalvageOrigin.listOrigins(record).forEach(origin -> lostEpochs.add(origin.epoch()));
       for (Operation operation : record.operations()) {
+        findHookKey(operation).ifPresent(key -> repetitionsByHookKey.put(key, false));
         String name = findAlarmName(operation);
         if (name != null) {
           firingsByName.put(name, Position.START);
@@ -83,13 +95,27 @@ public final class NewerChanges {
     }
   }
 
-  /** Whether the lost records change any alarm or pin. */
+  /**
+   * Whether the lost records change an alarm or a pin, or have a hook or a request of several
+   * transactions.
+   */
   public boolean needsHistory() {
-    return tracksPins || !firingsByName.isEmpty();
+    return tracksPins
+        || !firingsByName.isEmpty()
+        || !resentRequests.isEmpty()
+        || !repetitionsByHookKey.isEmpty();
   }
 
   public LostWrites getLostWrites() {
     return lostWrites;
+  }
+
+  DatabaseChanges getDatabaseChanges() {
+    return databaseChanges;
+  }
+
+  ResentRequests getResentRequests() {
+    return resentRequests;
   }
 
   KeyConflicts getKeyConflicts() {
@@ -124,7 +150,7 @@ public final class NewerChanges {
         exportsByImportEpoch.getOrDefault(epoch, SalvageOrigin.getOriginalPosition(record));
     BinaryOperator<Position> selectNewer = BinaryOperator.maxBy(Positions.WRITE_ORDER);
     boolean isFiring = findFiredAlarm(record) != null;
-    for (Operation operation : record.operations()) {
+    for (Operation operation : AlarmRuns.listOperations(record)) {
 
       String name = findAlarmName(operation);
       if (name != null && !isRetry(operation)) {
@@ -143,7 +169,17 @@ public final class NewerChanges {
     origins.stream()
         .filter(SalvageOrigin::isApplied)
         .forEach(
-            origin -> addReplay(new Position(origin.epoch(), origin.lastSequence()), sequence));
+            origin ->
+                addReplay(new Position(origin.epoch(), origin.lastSequence()), record.position()));
+    databaseChanges.addRecord(record);
+    if (origins.isEmpty()) {
+      resentRequests.addRecord(record);
+      record
+          .operations()
+          .forEach(
+              operation ->
+                  findHookKey(operation).ifPresent(key -> repetitionsByHookKey.replace(key, true)));
+    }
     scannedSequence = sequence;
     if (record.operations().stream().noneMatch(Operation::changesValue)) {
       return;
@@ -156,11 +192,16 @@ public final class NewerChanges {
     }
   }
 
-  /** Records that the history has the lost write at {@code origin} from {@code sequence} on. */
-  public void addReplay(Position origin, long sequence) {
-    if (firstPurge != null) {
-      sequencesByOrigin.put(origin, sequence);
+  /** Records that the history has the lost write at {@code origin} from {@code replay} on. */
+  public void addReplay(Position origin, Position replay) {
+    if (tracksPins) {
+      replaysByOrigin.put(origin, replay);
     }
+  }
+
+  /** Returns where salvage has applied the write at {@code position}, or else that position. */
+  Position findReplay(Position position) {
+    return replaysByOrigin.getOrDefault(position, position);
   }
 
   /** Whether a purge of earlier writes by {@code lost} would also erase a write since the loss. */
@@ -172,11 +213,11 @@ public final class NewerChanges {
   Optional<Long> findReplayedPurgeSequence(WriteRecord lost) {
     long purged = findPurgedSequence(lost);
     // The write may be of an earlier epoch than the purge.
-    var entry = sequencesByOrigin.floorEntry(new Position(lost.position().epoch(), purged));
+    var entry = replaysByOrigin.floorEntry(new Position(lost.position().epoch(), purged));
     while (entry != null && entry.getKey().sequence() > purged) {
-      entry = sequencesByOrigin.floorEntry(new Position(entry.getKey().epoch(), purged));
+      entry = replaysByOrigin.floorEntry(new Position(entry.getKey().epoch(), purged));
     }
-    return Optional.ofNullable(entry).map(Map.Entry::getValue);
+    return Optional.ofNullable(entry).map(replay -> replay.getValue().sequence());
   }
 
   /** Returns the earlier sequence through which {@code record} requests a purge, or 0. */
@@ -262,13 +303,27 @@ public final class NewerChanges {
         && Positions.WRITE_ORDER.compare(change, SalvageOrigin.getOriginalPosition(record)) > 0;
   }
 
-  /** Returns the name of the alarm whose run wrote {@code record}, or null. */
-  static @Nullable String findFiredAlarm(WriteRecord record) {
-    return record.principal().equals(Principal.SYSTEM.name())
-            && !record.operations().isEmpty()
-            && record.operations().getFirst() instanceof Operation.DeleteAlarm(String name)
-        ? name
-        : null;
+  /**
+   * Whether {@code lost} is a migration, or the report of a restore or of a connection's end, that
+   * has run again.
+   */
+  boolean isHookRepeated(WriteRecord lost) {
+    return lost.operations().stream()
+        .flatMap(operation -> findHookKey(operation).stream())
+        .anyMatch(key -> repetitionsByHookKey.getOrDefault(key, false));
+  }
+
+  private static Optional<String> findHookKey(Operation operation) {
+    return switch (operation) {
+      case Operation.SystemDelete removal
+          when ConnectionMarks.isRemoval(removal)
+              || RestoreNotices.isRemoval(removal)
+              || removal.key().equals(LifecycleMarks.MIGRATION) ->
+          Optional.of(removal.key());
+      case Operation.SystemPut put when put.key().equals(LifecycleMarks.MIGRATION) ->
+          Optional.of(put.key());
+      default -> Optional.empty();
+    };
   }
 
   private static @Nullable String findAlarmName(Operation operation) {

@@ -45,7 +45,8 @@ public final class SalvageEdit implements StateEdit {
       Set.of(
           SalvageReplay.Obstacle.EXPIRED_ALARM_RUN,
           SalvageReplay.Obstacle.UNKNOWN_ALARM_RUN,
-          SalvageReplay.Obstacle.UNIDENTIFIED_TASK);
+          SalvageReplay.Obstacle.UNIDENTIFIED_TASK,
+          SalvageReplay.Obstacle.RESENT_CONTINUATION);
 
   private final List<WriteRecord> selectedRecords;
   private final List<WriteRecord> records;
@@ -88,8 +89,11 @@ public final class SalvageEdit implements StateEdit {
 
   @Override
   public void readHistory(OwnedObject object, Consumer<HistoryResult<Boolean>> callback) {
-    new ChangeScan(
-            object, changes, () -> changes.getKeyConflicts().isEmpty() && !changes.needsHistory())
+    boolean needsHistory =
+        !changes.getKeyConflicts().isEmpty()
+            || changes.needsHistory()
+            || records.stream().anyMatch(SalvageEdit::writesDatabasePage);
+    new ChangeScan(object, changes, () -> !needsHistory)
         .scanHistory(
             result ->
                 callback.accept(
@@ -148,15 +152,18 @@ public final class SalvageEdit implements StateEdit {
       List<OperationBatch> batches =
           splitIfOversized(new OperationBatch(record.principal(), operations), first, state);
       trial.rollBack();
-      written.addAll(applyBatches(state, epoch, timeMillis, schemaVersion, batches));
-      changes.addReplay(record.position(), state.getPosition().sequence());
+      List<WriteRecord> replayed = applyBatches(state, epoch, timeMillis, schemaVersion, batches);
+      written.addAll(replayed);
+      changes.addReplay(record.position(), state.getPosition());
+      changes.getDatabaseChanges().addRecord(replayed.getLast().withOperations(operations));
     }
     return written.iterator();
   }
 
   /**
    * Splits a {@code write} that exceeds a transaction: first its key operations under {@link
-   * RestoreMarks}, which need appends as puts of their values in {@code result}, and then the rest.
+   * RestoreMarks}, which need appends and overwrites as puts of their values in {@code result}, and
+   * then the rest.
    */
   private static List<OperationBatch> splitIfOversized(
       OperationBatch write, Position first, StateView result) {
@@ -165,16 +172,17 @@ public final class SalvageEdit implements StateEdit {
       return List.of(write);
     }
     var keyOperations = new ArrayList<Operation>();
-    var appendedKeys = new LinkedHashSet<String>();
+    var editedKeys = new LinkedHashSet<String>();
     var otherOperations = new ArrayList<Operation>();
     for (Operation operation : write.operations()) {
       switch (operation) {
-        case Operation.Append append -> appendedKeys.add(append.key());
+        case Operation.Append append -> editedKeys.add(append.key());
+        case Operation.Overwrite overwrite -> editedKeys.add(overwrite.key());
         case Operation.KeyOperation _ -> keyOperations.add(operation);
         default -> otherOperations.add(operation);
       }
     }
-    for (String key : appendedKeys) {
+    for (String key : editedKeys) {
       byte[] value = result.getValue(key);
       if (value != null) {
         keyOperations.add(new Operation.Put(key, value));
@@ -252,10 +260,11 @@ public final class SalvageEdit implements StateEdit {
     if (obstacles.contains(SalvageReplay.Obstacle.VALUE_LIMIT)) {
       return Optional.of(SalvageReplay.Obstacle.VALUE_LIMIT.getDescription());
     }
-    // An object applies such a write itself, unless it has changed since the loss.
-    if (replay.record().operations().stream().anyMatch(Operation::writesDatabasePage)) {
+    if (writesDatabasePage(replay.record())
+        && (changes.hasSkippedHistory()
+            || !changes.getDatabaseChanges().isBaseOf(replay.record()))) {
       return Optional.of(
-          "changes pages of a SQL database that may have diverged; remove it with --position and --discard");
+          "changes pages of a SQL database that may have diverged; apply it together with the earlier writes, or remove it with --position and --discard");
     }
     if (erasesKeptWrites(replay.state(), replay.record())) {
       return Optional.of(
@@ -278,6 +287,10 @@ public final class SalvageEdit implements StateEdit {
                     .map(reason -> reason + FORCE_ADVICE));
   }
 
+  private static boolean writesDatabasePage(WriteRecord record) {
+    return record.operations().stream().anyMatch(Operation::writesDatabasePage);
+  }
+
   /** A later epoch may be that of another object of this name. */
   private boolean erasesKeptWrites(StateView state, WriteRecord record) {
     return record.operations().stream().anyMatch(LifecycleMarks::isDeletion)
@@ -289,7 +302,7 @@ public final class SalvageEdit implements StateEdit {
 
   private Optional<String> findForcibleConflict(StateView state, WriteRecord record) {
     if (record.schemaVersion() != selectSchemaVersion(state, record)
-        && record.operations().stream().anyMatch(Operation.KeyOperation.class::isInstance)) {
+        && record.operations().stream().anyMatch(Operation::changesValue)) {
       return Optional.of(
           "has schema version %d, and would not be migrated to the object's version %d"
               .formatted(record.schemaVersion(), state.getSchemaVersion()));

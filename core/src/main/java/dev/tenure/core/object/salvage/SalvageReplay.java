@@ -5,6 +5,7 @@ import dev.tenure.core.object.model.InboxEntry;
 import dev.tenure.core.object.model.OutboxEntry;
 import dev.tenure.core.object.model.PurgeMarks;
 import dev.tenure.core.object.model.SystemKeys;
+import dev.tenure.core.storage.history.ConnectionMarks;
 import dev.tenure.core.storage.history.CopyMarks;
 import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.history.Pins;
@@ -24,6 +25,7 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 
 /**
@@ -45,7 +47,8 @@ public record SalvageReplay(
     FORGOTTEN_MESSAGE("applies a message that is too old to be told from a repeat"),
     EXPIRED_ALARM_RUN("is the run of an alarm that may have fired again in the expired history"),
     UNKNOWN_ALARM_RUN("is the run of an alarm that the object does not have, and may have run"),
-    UNIDENTIFIED_TASK("is the result of a task that cannot be identified");
+    UNIDENTIFIED_TASK("is the result of a task that cannot be identified"),
+    RESENT_CONTINUATION("may be a part of a request that its client has sent again");
 
     private final String description;
 
@@ -80,16 +83,22 @@ public record SalvageReplay(
       case EXPIRED_ALARM_RUN -> changes.mayRepeatExpiredRun(record);
       case UNKNOWN_ALARM_RUN -> changes.isRunOfUnknownAlarm(state, record);
       case UNIDENTIFIED_TASK -> record.operations().stream().anyMatch(this::isUnidentifiedRemoval);
+      case RESENT_CONTINUATION ->
+          changes.getResentRequests().mayBeContinuation(record)
+              && record.operations().stream().anyMatch(SalvageReplay::isHandlerEffect);
     };
   }
 
   /**
    * Whether {@code record} has been repeated since its loss: by its client (R16), by another run of
-   * its alarm or of the task whose result it applied, or by other salvage.
+   * its alarm or of the task whose result it applied, by another run of its hook, or by other
+   * salvage.
    */
   public boolean isRepeated() {
     return SalvageMarks.isApplied(state, record)
         || changes.isFiredAgain(state, record)
+        || changes.getResentRequests().isAnswer(record)
+        || changes.isHookRepeated(record)
         || record.operations().stream().anyMatch(this::isResent);
   }
 
@@ -174,8 +183,8 @@ public record SalvageReplay(
       // The alarm that the record fired was due before the expired history, so one that has its
       // name now is a later one.
       boolean keepsAlarm =
-          NewerChanges.findFiredAlarm(record) != null && changes.mayRepeatExpiredRun(record);
-      record.operations().stream()
+          AlarmRuns.findFiredAlarm(record) != null && changes.mayRepeatExpiredRun(record);
+      AlarmRuns.listOperations(record).stream()
           .skip(keepsAlarm ? 1 : 0)
           .filter(each -> !changes.isSuperseded(record, each) && !isUnidentifiedRemoval(each))
           .forEach(operation -> writeOperation(operation, transaction));
@@ -211,6 +220,7 @@ public record SalvageReplay(
               && !hasForgottenMessage();
       case Operation.RemoveOutboxEntry(long id) ->
           !isUnidentifiedRemoval(operation) && !state.hasOutboxEntry(getOutboxId(id));
+
       default -> false;
     };
   }
@@ -243,9 +253,19 @@ public record SalvageReplay(
               .ifPresent(transaction);
       case Operation.SystemPut put when put.key().equals(PurgeTime.KEY) ->
           transaction.accept(PurgeTime.createOperation(state, PurgeTime.decodeAll(put.value())));
+      case Operation.SystemPut put when put.key().equals(Pins.KEY) -> {
+        SortedMap<String, Position> pins = Pins.decodePins(put.value());
+        changes.addReplay(
+            record.position(), new Position(epoch, state.getPosition().sequence() + 1));
+        pins.replaceAll((_, position) -> changes.findReplay(position));
+        transaction.accept(Pins.createOperation(pins));
+      }
       case Operation.SystemPut put
-          when put.key().equals(Pins.KEY) || LifecycleMarks.isDeletion(put) ->
+          when LifecycleMarks.isDeletion(put) || ConnectionMarks.isAddition(put) ->
           transaction.accept(put);
+      case Operation.SystemDelete removal
+          when ConnectionMarks.isRemoval(removal) || removal.equals(AlarmRuns.CANCELLATION_MARK) ->
+          transaction.accept(removal);
       case Operation.SystemPut put when put.key().startsWith(SystemKeys.INBOX_PREFIX) -> {
         InboxEntry inbox =
             InboxEntry.load(state, beforeDeletion, put.key())

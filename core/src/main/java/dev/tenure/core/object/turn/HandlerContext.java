@@ -10,6 +10,7 @@ import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.api.Storage;
 import dev.tenure.core.object.model.OutboxEntry;
+import dev.tenure.core.object.salvage.AlarmRuns;
 import dev.tenure.core.session.SessionTable;
 import dev.tenure.core.storage.history.WakeUpEntry;
 import dev.tenure.core.storage.state.Operation;
@@ -121,6 +122,7 @@ public final class HandlerContext implements ObjectContext {
         runtime.recordSetAlarm();
       }
     }
+    markScriptRun(name);
     runtime
         .getTransaction()
         .apply(new Operation.SetAlarm(name, timeMillis, Bytes.EMPTY), nameBytes);
@@ -136,7 +138,24 @@ public final class HandlerContext implements ObjectContext {
   public void deleteAlarm(String name) {
     if (runtime.getHandlerState().getAlarm(name) != null) {
       int nameBytes = Bytes.checkKey("the alarm's name", name);
-      runtime.getTransaction().apply(new Operation.DeleteAlarm(name), nameBytes);
+      HandlerTransaction transaction = runtime.getTransaction();
+      markScriptRun(name);
+      if (!transaction.hasWrites() && transaction.getPrincipal().equals(Principal.SYSTEM)) {
+        transaction.apply(AlarmRuns.CANCELLATION_MARK, 0);
+      }
+      transaction.apply(new Operation.DeleteAlarm(name), nameBytes);
+    }
+  }
+
+  /** A script's run ends with the transaction that removes or replaces its alarm. */
+  private void markScriptRun(String name) {
+    Operation.SetAlarm alarm = runtime.getHandlerState().getAlarm(name);
+    if (alarm != null
+        && alarm.timeMillis() <= runtime.getOutput().getTimeMillis()
+        && runtime.getRunningWork() instanceof ScriptCommitWork commit
+        && (commit.cause() == null || commit.cause() instanceof ScriptAlarmWork)
+        && runtime.getTransaction().getPrincipal().equals(Principal.SYSTEM)) {
+      runtime.getTransaction().apply(AlarmRuns.createRunMark(name), 0);
     }
   }
 

@@ -280,6 +280,10 @@ final class HandlerTransaction {
     return continuations.size() > (deferredResult == null ? 0 : 1);
   }
 
+  boolean hasWrites() {
+    return writes != null;
+  }
+
   void recordCopy(Pending<?> copy) {
     hasCalls |= startedCopy != null;
     startedCopy = copy;

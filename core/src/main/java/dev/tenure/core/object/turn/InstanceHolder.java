@@ -114,6 +114,10 @@ final class InstanceHolder {
       runtime.rollBackCopy();
       return null;
     }
+    if (runtime.getDefinition().factory() instanceof ScriptObject.Factory
+        && ScriptAlarmWork.adoptAlarm(runtime)) {
+      return null;
+    }
     int fromVersion =
         (int) SystemKeys.getNumber(state, LifecycleMarks.MIGRATION, state.getSchemaVersion());
     if (fromVersion != 0 && fromVersion < runtime.getDefinition().schemaVersion()) {

@@ -6,6 +6,7 @@ import dev.tenure.api.Write;
 import dev.tenure.core.object.model.PurgeMarks;
 import dev.tenure.core.object.salvage.NewerChanges;
 import dev.tenure.core.object.salvage.SalvageReplay;
+import dev.tenure.core.storage.history.ConnectionMarks;
 import dev.tenure.core.storage.history.CopyMarks;
 import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.history.SalvageMarks;
@@ -233,10 +234,13 @@ public record SalvageWork(Check check, NewerChanges changes) implements Work {
       }
       replay.writeOperations(operation -> applyOperation(transaction, operation));
       transaction.commit();
-      changes.addReplay(record.position(), state.getPosition().sequence());
+      changes.addReplay(record.position(), state.getPosition());
       runtime.getOutput().addBytes(record.encode().length);
       // The instance may cache keys that have just changed under it.
       runtime.discardInstance("a salvaged write was applied");
+      if (record.operations().stream().anyMatch(ConnectionMarks::isAddition)) {
+        runtime.emit(ActorHandle::scheduleConnectionScan);
+      }
       if (index + 1 < records.size()) {
         runtime.getOutput().setFollowUp(new Reapply(changes, records, index + 1, next));
       } else {

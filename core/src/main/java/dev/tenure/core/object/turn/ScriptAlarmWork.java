@@ -5,6 +5,8 @@ import dev.tenure.core.object.script.ScriptEvent;
 import dev.tenure.core.object.script.ScriptHost;
 import dev.tenure.core.storage.state.Operation;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Fires a script's alarm. Its handler may take several transactions, so the alarm stays stored
@@ -14,6 +16,24 @@ import org.jspecify.annotations.Nullable;
  */
 public record ScriptAlarmWork(Operation.@Nullable SetAlarm fired) implements Work {
   public static final ScriptAlarmWork FIRST = new ScriptAlarmWork(null);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ScriptAlarmWork.class);
+
+  /**
+   * Gives a script without an alarm the first one that an import or a Java version has set, and
+   * returns whether it has.
+   */
+  static boolean adoptAlarm(ObjectRuntime runtime) {
+    var alarms = runtime.getState().scanAlarms();
+    if (!alarms.hasNext() || runtime.getState().getAlarm(ScriptHost.ALARM_NAME) != null) {
+      return false;
+    }
+    Operation.SetAlarm first = alarms.next();
+    runtime.commitOperations(
+        new Operation.SetAlarm(ScriptHost.ALARM_NAME, first.timeMillis(), first.payload()),
+        new Operation.DeleteAlarm(first.name()));
+    return true;
+  }
 
   @Override
   public void run(ObjectRuntime runtime) {
@@ -28,7 +48,10 @@ public record ScriptAlarmWork(Operation.@Nullable SetAlarm fired) implements Wor
       var event = new ScriptEvent.Alarm(retry.originalMillis(), retry.failureCount());
       runtime.emit(new ScriptObject.Dispatch(new ScriptAlarmWork(alarm), event));
     } else {
-      // A Java version of the type has set it, and a script has no handler for it.
+      LOGGER.warn(
+          "an alarm is dropped, because a script has only one: object={}, name={}",
+          runtime.getObjectId(),
+          alarm.name());
       runtime.commitOperations(new Operation.DeleteAlarm(alarm.name()));
     }
   }

@@ -48,6 +48,10 @@ public final class ConnectionMarks {
     return operation instanceof Operation.SystemPut put && put.key().startsWith(KEY_PREFIX);
   }
 
+  public static boolean isRemoval(Operation.SystemDelete operation) {
+    return operation.key().startsWith(KEY_PREFIX);
+  }
+
   private static Mark parseKey(String key) {
     long connectionId = Long.parseLong(key.substring(key.lastIndexOf('/') + 1));
     return new Mark(connectionId, key.startsWith(PLAIN_PREFIX));

@@ -154,7 +154,7 @@ public record Head(
 
   /**
    * Makes a head without writes start after the epoch of {@code exported}, and continue its
-   * sequence. The imported state replaces the applied work.
+   * sequence.
    */
   Head continueAfter(Position exported) {
     SnapshotRef start =
@@ -164,7 +164,7 @@ public record Head(
     return new Head(
         revision,
         id,
-        claim.skipEpochsThrough(exported.epoch()).withAppliedWork(AppliedWork.NONE),
+        claim.skipEpochsThrough(exported.epoch()),
         0,
         Manifest.createStartingAt(start),
         erasureLimit,

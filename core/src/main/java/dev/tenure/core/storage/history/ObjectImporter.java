@@ -10,6 +10,7 @@ import dev.tenure.core.storage.history.HistoryResult.Cause;
 import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.state.AppliedWork;
+import dev.tenure.core.storage.state.AppliedWorkBuilder;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.OperationBatch;
 import dev.tenure.core.storage.state.StateSnapshot;
@@ -190,7 +191,7 @@ public final class ObjectImporter {
             batch.installHead(
                 target,
                 base.advance(manifest, source.schemaVersion())
-                    .withAppliedWork(source.appliedWork())
+                    .withAppliedWork(mergeAppliedWork(source, target.getHead(), nowMillis))
                     .raiseErasureLimit(source.erasureLimit())
                     .withNewEpoch(source.id(), null, target.firstEpoch()),
                 result -> {
@@ -218,6 +219,19 @@ public final class ObjectImporter {
                 new ManifestWriter(
                         store, config, target.key(), target.baseRevision(), base.manifest())
                     .append(runs, null, config.inlineBytes(), installHead));
+  }
+
+  /**
+   * An export may have messages in its outboxes that the deleted object has applied since, and that
+   * the imported state lacks.
+   */
+  private static AppliedWork mergeAppliedWork(Source source, Head replaced, long nowMillis) {
+    AppliedWork deleted = replaced.claim().appliedWork();
+    return deleted.isEmpty()
+        ? source.appliedWork()
+        : new AppliedWorkBuilder(source.appliedWork(), "", nowMillis)
+            .addWork(deleted, source.exportedPosition().sequence() == 0)
+            .build();
   }
 
   /** Recognizes the import of a finished batch, of another file, or of a format before 5. */

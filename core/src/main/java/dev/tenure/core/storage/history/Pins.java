@@ -7,6 +7,7 @@ import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The named positions whose states a retention keeps. They are one system key of the object. */
 public final class Pins {
@@ -16,8 +17,11 @@ public final class Pins {
 
   /** Returns a mutable copy. */
   public static SortedMap<String, Position> loadPins(StateView state) {
+    return decodePins(state.getSystemValue(KEY));
+  }
+
+  public static SortedMap<String, Position> decodePins(byte @Nullable [] stored) {
     var pins = new TreeMap<String, Position>();
-    byte[] stored = state.getSystemValue(KEY);
     for (var reader = new ByteReader(stored == null ? new byte[0] : stored);
         reader.hasRemaining(); ) {
       pins.put(reader.readString(), reader.readPosition());

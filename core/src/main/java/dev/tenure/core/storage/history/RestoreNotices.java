@@ -59,6 +59,10 @@ public final class RestoreNotices {
     return operation instanceof Operation.SystemPut put && put.key().startsWith(KEY_PREFIX);
   }
 
+  public static boolean isRemoval(Operation.SystemDelete operation) {
+    return operation.key().startsWith(KEY_PREFIX);
+  }
+
   private static String getKey(Restore restore) {
     return String.format(Locale.ROOT, "%s%019d", KEY_PREFIX, restore.previous().sequence());
   }

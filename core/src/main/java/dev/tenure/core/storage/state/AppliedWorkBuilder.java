@@ -67,6 +67,14 @@ public final class AppliedWorkBuilder {
     }
   }
 
+  /** Adds the clients and keys of {@code work}, and with {@code includesSenders} its messages. */
+  public AppliedWorkBuilder addWork(AppliedWork work, boolean includesSenders) {
+    work.streamEntries()
+        .filter(entry -> includesSenders || entry.expires())
+        .forEach(this::addEntry);
+    return this;
+  }
+
   public AppliedWork build() {
     var quotas =
         new TreeMap<Group, Quota>(

@@ -99,15 +99,15 @@ class SalvageEditTest {
   }
 
   @Test
-  void appliesNoDatabasePageEvenIfForced() {
+  void appliesNoDatabasePageAfterAGapEvenIfForced() {
     String key = Operation.DATABASE_PREFIX + "1";
     WriteRecord surviving = createRecord(new Position(1, 1), new Operation.Put(key, new byte[1]));
     WriteRecord lost =
-        createRecord(new Position(1, 2), new Operation.Overwrite(key, 0, new byte[] {7}));
+        createRecord(new Position(1, 3), new Operation.Overwrite(key, 0, new byte[] {7}));
     var state = new ObjectState();
     state.apply(surviving);
     var lostWrites =
-        new LostWrites(List.of(lost), Map.of(1L, new LostWrites.Fork(surviving.position(), 2, 0)));
+        new LostWrites(List.of(lost), Map.of(1L, new LostWrites.Fork(surviving.position(), 3, 0)));
     var edit =
         new SalvageEdit(
             new SalvagedCopies.Merged(lostWrites, Map.of()),
