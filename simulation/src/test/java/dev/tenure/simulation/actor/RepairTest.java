@@ -19,6 +19,7 @@ import dev.tenure.core.storage.state.OperationBatch;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -92,6 +93,24 @@ class RepairTest extends DamageFixture {
     loseReleasedKeys(HEAD_KEY, HeadWitness.PREFIX);
 
     checkRepairWithLoss("a=1 p=0");
+  }
+
+  @Test
+  void repairsADamagedSnapshotWhileNodesKeepActivatingTheObject() {
+    writeChunk("fill a 2000000;put a 1");
+    IntStream.range(0, 20).forEach(_ -> writeChunk("put b 2"));
+    loseReleasedKeys();
+    listBlobKeys().stream()
+        .filter(key -> key.contains("snapshot"))
+        .forEach(getBucket()::corruptBody);
+    objects.fleet.getNodes().forEach(node -> node.getBucketFaults().hasS3Latency = true);
+    IntStream.range(0, 600)
+        .forEach(
+            index ->
+                objects.world.schedule(
+                    index * 100_000_000L, () -> objects.submit(FIRST, "GET", "get", null, null)));
+
+    checkCompleteRepair("a=1 b=2 p=0");
   }
 
   @Test

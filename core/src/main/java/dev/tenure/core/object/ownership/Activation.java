@@ -683,6 +683,19 @@ public final class Activation<R extends ResidentObject> {
       callback.accept(elsewhere.get());
       return;
     }
+    if (stored.head().owner() == null && ownership.getLoader().wasDamaged(key)) {
+      // A claim and its release would change the head that a repair is about to replace (R18).
+      loadState(history)
+          .await(
+              loaded -> {
+                if (loaded instanceof Failure<StateSnapshot> failure) {
+                  retryIfHeadChanged(stored, failure);
+                } else {
+                  claim(stored, history, schemaVersion, prepareHead);
+                }
+              });
+      return;
+    }
     isClaiming = true;
     Pending<HistoryResult<StateSnapshot>> loaded = loadState(history);
     Consumer<StoredHead> onClaimed =

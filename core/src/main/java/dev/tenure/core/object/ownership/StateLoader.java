@@ -37,11 +37,19 @@ final class StateLoader {
   /** Recent loads that met an unreadable blob, so that a retry does not take their memory again. */
   private final ExpiringMap<ObjectKey, HistoryResult.Failure<?>> readFailures;
 
+  /** Objects whose last load has met a missing or corrupt blob. */
+  private final ExpiringMap<ObjectKey, Boolean> damagedObjects;
+
   StateLoader(NodeContext node, ImageCache images) {
     this.limiter = new TaskLimiter(node.getShardShare(MAX_CONCURRENT_LOADS));
     this.images = images;
     this.exceededSizes = new ExpiringMap<>(node.scheduler(), Duration.ofMinutes(1));
     this.readFailures = new ExpiringMap<>(node.scheduler(), Duration.ofSeconds(10));
+    this.damagedObjects = new ExpiringMap<>(node.scheduler(), Duration.ofMinutes(30));
+  }
+
+  boolean wasDamaged(ObjectKey objectKey) {
+    return damagedObjects.get(objectKey) != null;
   }
 
   HistoryResult.@Nullable Failure<?> findReadFailure(ObjectKey objectKey) {
@@ -93,6 +101,12 @@ final class StateLoader {
           if (result instanceof HistoryResult.Failure<?> failure
               && failure.cause() == HistoryResult.Cause.UNREADABLE) {
             readFailures.put(history.objectKey(), failure);
+          }
+          if (result instanceof HistoryResult.Failure<?> failure
+              && failure.cause() == HistoryResult.Cause.DAMAGED) {
+            damagedObjects.put(history.objectKey(), true);
+          } else if (result instanceof HistoryResult.Success<?>) {
+            damagedObjects.remove(history.objectKey());
           }
           callback.accept(result);
         });
