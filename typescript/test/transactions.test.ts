@@ -10,7 +10,7 @@ const PROJECT_DIRECTORY = join(import.meta.dirname, 'transaction-application');
 const cluster = new DevCluster();
 let objectName: string;
 
-beforeAll(() => cluster.start(['--app', PROJECT_DIRECTORY]));
+beforeAll(() => cluster.start(['--app', PROJECT_DIRECTORY, '--', '--max-object-state', '32MiB']));
 afterAll(() => cluster.stop());
 beforeEach(() => void (objectName = randomUUID()));
 
@@ -22,13 +22,19 @@ async function request(...target: Parameters<typeof createUrl>): Promise<unknown
   return (await fetch(createUrl(...target), { method: 'POST' })).json();
 }
 
-async function connect(token: ClientOptions['token']) {
-  const client = new TenureClient({ urls: cluster.urls, type: 'vault', name: objectName, token });
+function createClient(token: ClientOptions['token'], parameters = {}): TenureClient {
+  const options = { urls: cluster.urls, type: 'vault', name: objectName, token, parameters };
+  const client = new TenureClient(options);
   onTestFinished(() => client.close());
+  return client;
+}
+
+async function connect(token: ClientOptions['token']) {
+  const client = createClient(token);
   const messages: string[] = [];
   client.on('message', (payload) => messages.push(decodeText(payload)));
   const closed = new Promise((resolve) =>
-    client.on('status', ({ status }) => status === 'closed' && resolve(status)),
+    client.on('status', ({ status, error }) => status === 'closed' && resolve(error)),
   );
   // A client drops its mirrors when it is closed.
   const changedKeys: string[] = [];
@@ -38,11 +44,23 @@ async function connect(token: ClientOptions['token']) {
   return { client, messages, closed, changedKeys };
 }
 
+async function queryJson(client: TenureClient, command: string): Promise<unknown> {
+  return JSON.parse(decodeText((await client.query(command)).reply));
+}
+
 async function openPlainSocket(): Promise<PlainClient> {
   const client = new PlainClient(createUrl(''));
   onTestFinished(() => client.socket.terminate());
   expect(await client.receive()).toBe('welcome');
   return client;
+}
+
+/** Checks that another user's socket has the same instance after `action` as before. */
+async function keepInstance(action: () => Promise<void>): Promise<void> {
+  const plain = await openPlainSocket();
+  const instanceId = await plain.exchange('');
+  await action();
+  expect(await plain.exchange('')).toBe(instanceId);
 }
 
 /** Returns once the request waits in the object. */
@@ -162,6 +180,38 @@ describe('a handler', () => {
     expect(await request('list')).toEqual({ first: 1, second: 2 });
   });
 
+  test('may query a column whose name resembles a pragma', async () => {
+    const { client } = await connect('ada');
+
+    expect(await queryJson(client, 'selectOptimized')).toEqual([{ is_optimized: 1 }]);
+  });
+
+  test('that refuses makes no call', async () => {
+    const { client } = await connect('ada');
+
+    await expect(client.send('callAndRefuse refused')).rejects.toMatchObject({ code: 'not_now' });
+    await client.send('callAndRefuse accepted');
+
+    await expect
+      .poll(() => request('list', 'ada', `${objectName}-receiver`))
+      .toEqual({ accepted: true });
+  });
+
+  test('runs pipelined writes in order, around refusals and exceptions', async () => {
+    const { client } = await connect('ada');
+    const numbers = Array.from({ length: 300 }, (_, index) => String(index));
+
+    const writes = numbers.map((number, index) => {
+      if (index % 50 === 0) {
+        client.send(index % 100 === 0 ? 'throwSecret' : 'wakeAndRefuse').catch(() => undefined);
+      }
+      return client.send(`append ${number}`);
+    });
+    await Promise.all(writes);
+
+    expect(await request('list')).toEqual({ log: numbers });
+  });
+
   test.each([
     'replaceAllAndThrow',
     'waitInTransaction',
@@ -207,6 +257,84 @@ describe('a connection', () => {
     expect(bob.changedKeys).toEqual(expectedKeys);
   });
 
+  test('that only listens has the claims of its refreshed token', async () => {
+    let role = 'admin';
+    await connect(() => ({ token: `bob:${role}`, expiresInMillis: 1500 }));
+    const { client } = await connect('ada:owner');
+    expect(await queryJson(client, 'listRoles')).toEqual(['admin', 'owner']);
+
+    role = 'viewer';
+
+    await expect.poll(() => queryJson(client, 'listRoles')).toEqual(['viewer', 'owner']);
+  });
+
+  test('gets no message after its close, and learns the code and the reason', async () => {
+    const [ada, bob] = [await connect('ada'), await connect('bob')];
+
+    await ada.client.send('closeAndSend bob');
+
+    expect(await bob.closed).toMatchObject({
+      code: 'closed_4403',
+      message: expect.stringContaining('revoked') as unknown,
+    });
+    expect(bob.messages).toEqual(['before']);
+    await expect.poll(() => request('list')).toEqual({ 'closed/bob': false });
+  });
+
+  test('gets the confirmation of the message that closes it, and later ones do not run', async () => {
+    const { client } = await connect('ada');
+
+    const [closing, later] = await Promise.allSettled([
+      client.send('closeSelf'),
+      client.send('put later'),
+    ]);
+
+    expect([closing.status, later.status]).toEqual(['fulfilled', 'rejected']);
+    await expect.poll(() => request('list')).toEqual({ 'closed/ada': false });
+  });
+
+  test('keeps the other prefixes of a write that follows an unsubscribe', async () => {
+    const { client, changedKeys } = await connect('ada');
+
+    await client.send('switchPrefix');
+
+    await expect.poll(() => [...client.getMirror('other/').entries.keys()]).toEqual(['other/key']);
+    expect(changedKeys).toEqual([]);
+  });
+
+  test('stays open and subscribed if its revocation is rolled back', async () => {
+    const [ada, bob] = [await connect('ada'), await connect('bob')];
+
+    await expect(ada.client.send('closeAndRefuse bob')).rejects.toMatchObject({ code: 'not_now' });
+    await bob.client.send('put later');
+
+    await expect.poll(() => bob.changedKeys).toEqual(['shared/later']);
+  });
+
+  test('that onOpen refuses gets no state, runs no message, and has no onClose', async () => {
+    const { client } = await connect('ada');
+    await client.send('put secret');
+    const refused = createClient('bob', { refused: '' });
+    const mirror = refused.getMirror('shared/');
+    let resetCount = 0;
+    mirror.on('reset', () => (resetCount += mirror.entries.size));
+
+    await expect(refused.send('put refused')).rejects.toMatchObject({ code: 'forbidden' });
+
+    expect([resetCount, await queryJson(client, 'listRoles')]).toEqual([0, ['']]);
+    expect(Object.keys((await request('list')) as object)).toEqual(['shared/secret']);
+  });
+
+  test('keeps its tags and subscriptions in the next instance', async () => {
+    const [ada, bob] = [await connect('ada'), await connect('bob')];
+    await expect(ada.client.send('throwSecret')).rejects.toThrow();
+
+    await ada.client.send('broadcastToOthers first');
+    await ada.client.send('put later');
+
+    await expect.poll(() => [bob.messages, bob.changedKeys]).toEqual([['first'], ['shared/later']]);
+  });
+
   test('is excepted from a broadcast to its tag', async () => {
     const [ada, bob] = [await connect('ada'), await connect('bob')];
 
@@ -242,5 +370,146 @@ describe('a request', () => {
     const authors = await readAuthors('first', 'second', 'polled', 'woken');
 
     expect(authors).toEqual(['ada', 'ada', 'bob', 'eve']);
+  });
+});
+
+describe('the access rule', () => {
+  test.each([
+    ['', 401],
+    ['ada:banned', 403],
+    ['ada:broken', 500],
+    ['ada:surrogate', 500],
+    ['ada:huge', 500],
+  ])('refuses the token "%s" with %i, and affects nobody else', async (token, status) => {
+    await keepInstance(async () => {
+      const response = await fetch(createUrl('put/key', token), { method: 'POST' });
+
+      expect(response.status).toBe(status);
+      expect(await response.text()).not.toContain('hunter2');
+    });
+
+    expect(await request('list')).toEqual({});
+  });
+
+  test.each([
+    ['expires', () => 'bob:expiring'],
+    [
+      'is banned at a refresh',
+      (count: number) => ({ token: count > 0 ? 'bob:banned' : 'bob', expiresInMillis: 3000 }),
+    ],
+  ])('ends the connection of a principal that %s', async (_name, createToken) => {
+    let count = 0;
+    await connect(() => createToken(count++));
+
+    await expect.poll(() => request('list')).toEqual({ 'closed/bob': false });
+  });
+});
+
+describe('the instance outlasts', () => {
+  test('more pipelined replies than a client may leave unconfirmed', () =>
+    keepInstance(async () => {
+      const { client } = await connect('ada');
+      await client.send('replyWith 1');
+
+      await Promise.all(Array.from({ length: 400 }, () => client.send('replyWith 65000')));
+    }));
+
+  test.each([
+    ['body', { 'idempotency-key': 'key' }, 413],
+    ['header', {}, 413],
+    ['error', {}, 500],
+  ])('an oversized %s after a write, which stays', async (kind, headers, status) => {
+    await keepInstance(async () => {
+      const url = createUrl(`writeAndRespond/${kind}`);
+      const response = await fetch(url, { method: 'POST', headers });
+
+      expect(await response.json()).toMatchObject({ status, outcome: 'unknown' });
+    });
+
+    expect(await request('list')).toEqual({ written: true });
+  });
+
+  test('more large responses at once than the node queues', () =>
+    keepInstance(async () => {
+      const download = async () =>
+        (await (await fetch(createUrl('download'))).arrayBuffer()).byteLength;
+      const downloads = Array.from({ length: 20 }, download);
+      await expect.poll(() => request('countWaiters')).toBe(20);
+
+      await request('wake');
+
+      expect(await Promise.all(downloads)).toEqual(Array(20).fill(8 << 20));
+    }));
+
+  test('a write beyond the limit of the state', () =>
+    keepInstance(async () => {
+      const answers = [];
+      for (const path of ['a', 'b', 'c', 'd', 'e', 'a'].map((key) => `fill/${key}`)) {
+        answers.push(await request(path));
+      }
+      await request('deleteAll');
+      answers.push(await request('fill/e'));
+
+      expect(answers.map((answer) => answer === 'stored' || answer)).toEqual([
+        true,
+        true,
+        true,
+        true,
+        'limit_exceeded',
+        true,
+        true,
+      ]);
+    }));
+
+  test('a subscription beyond the limit', () =>
+    keepInstance(async () => {
+      const { client } = await connect('ada');
+      const prefixes = Array.from({ length: 63 }, (_, index) => `${index}/`);
+      await client.send(`subscribeTo ${prefixes.join()}`);
+
+      await expect(client.send('subscribeTo last/')).rejects.toMatchObject({
+        code: 'limit_exceeded',
+      });
+    }));
+});
+
+describe('a plain socket', () => {
+  test.each([
+    ['subscribeTo shared/overlapping', 'handler_failed'],
+    ['sendTooMuch', 'handler_failed'],
+    ['violateDeferredKey', 'handler_failed'],
+    ['fillDatabase', 'too_large'],
+  ])("outlasts another client's %s", async (command, code) => {
+    const plain = await openPlainSocket();
+    const { client } = await connect('ada');
+
+    await expect(client.send(command)).rejects.toMatchObject({ code });
+
+    expect(await plain.exchange('')).toBeTypeOf('string');
+    expect(await request('list')).toEqual({});
+  });
+
+  test('is listed during its webSocketClose, and not afterwards', async () => {
+    const [leaving] = [await openPlainSocket(), await openPlainSocket()];
+
+    leaving.socket.close();
+
+    await expect.poll(() => request('list')).toEqual({ socketCountInClose: 2 });
+    expect(await request('readAutoResponseTimes')).toEqual([null]);
+  });
+
+  test('keeps the automatic response and its time through deleteAll and a new instance', async () => {
+    const plain = await openPlainSocket();
+    const { client } = await connect('ada');
+    await request('setAutoResponse');
+    await request('deleteAll');
+    expect(await plain.exchange('ping')).toBe('pong');
+    const times = await request('readAutoResponseTimes');
+
+    await expect(client.send('throwSecret')).rejects.toThrow();
+
+    expect(times).toEqual([expect.any(String)]);
+    expect(await request('readAutoResponseTimes')).toEqual(times);
+    expect(await plain.exchange('ping')).toBe('pong');
   });
 });

@@ -61,8 +61,8 @@ export class Channel {
     this.#sendJson(JSON.stringify(message));
   }
 
-  /** Throws, and sends nothing, if the commit does not fit in a frame. */
-  sendCommit(commit: Commit): void {
+  /** Returns the commit's size. Throws, and sends nothing, if it does not fit in a frame. */
+  sendCommit(commit: Commit): number {
     const { g, sequence, event, principal, ops, results, wantsRelease, isBusy } = commit;
     const [partCount, blobBytes] = [this.#blobParts.length, this.#blobBytes];
     const json = JSON.stringify({
@@ -71,6 +71,7 @@ export class Channel {
       sequence,
       event,
       principal,
+      autoResponseMillis: commit.autoResponseMillis,
       ops: ops.map((operation) =>
         operation.map((field) => (field instanceof Uint8Array ? this.#addBytes(field) : field)),
       ),
@@ -93,6 +94,7 @@ export class Channel {
       );
     }
     this.#sendJson(json);
+    return commitBytes;
   }
 
   /** A broadcast repeats one array, which the blob holds once. */

@@ -1,5 +1,6 @@
 /** The application's code that runs outside any object, on the node that accepted the client. */
 import { describeError } from './conversions.js';
+import { checkSize, MAX_CLAIM_NAME_BYTES } from './limits.js';
 import { env, waitUntil } from './modules/cloudflare-workers.js';
 import { RefusedError } from './modules/tenure-objects.js';
 import type {
@@ -87,6 +88,13 @@ export async function authorizeClient(
       throw new TypeError(
         'a principal needs a name, claims that are strings, and an integer expiresAt',
       );
+    }
+    // The node replaces a worker whose message it cannot parse.
+    for (const claimName of Object.keys(claims)) {
+      checkSize('the name of a claim', claimName, MAX_CLAIM_NAME_BYTES);
+      if (!claimName.isWellFormed()) {
+        throw new TypeError('the name of a claim has an unpaired surrogate');
+      }
     }
     return { principal: { name: principal.name, claims, expiresAt } };
   } catch (error) {

@@ -7,7 +7,7 @@ const MAX_SCHEDULED_COUNT = 256;
 
 export const ANONYMOUS_NAME = 'anonymous';
 
-/** The event from which code descends. A constructor's has no id, and the host's no principal. */
+/** The event from which code descends. A constructor's and an interval's are empty. */
 export interface Origin {
   readonly eventId?: number;
   readonly principalName?: string;
@@ -273,8 +273,10 @@ export class InputGate {
 
   /** While the gate is paused, only a section or a task that has started goes on. */
   setPaused(isPaused: boolean): void {
-    this.#isPaused = isPaused;
-    this.#scheduleTasks();
+    if (isPaused !== this.#isPaused) {
+      this.#isPaused = isPaused;
+      this.#scheduleTasks();
+    }
   }
 
   /** Drops the waiting tasks and all later ones. */

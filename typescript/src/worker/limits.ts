@@ -11,8 +11,11 @@ export const MAX_ATTACHMENT_BYTES = 16 << 10;
 export const MAX_PRESENCE_BYTES = 4 << 10;
 /** In UTF-16 code units. The node stores a failure in a header of limited size. */
 export const MAX_ERROR_LENGTH = 2048;
+export const MAX_CLAIM_NAME_BYTES = 50_000;
 export const MAX_TAG_COUNT = 32;
-export const MAX_FRAME_BYTES = 64 << 20;
+export const MAX_SUBSCRIPTION_COUNT = 64;
+export const MAX_OUTPUT_BYTES = 64 << 20;
+export const MAX_FRAME_BYTES = 96 << 20;
 
 export function checkSize(subject: string, data: string | Uint8Array, maxBytes: number): void {
   // A UTF-16 code unit takes at most three bytes.

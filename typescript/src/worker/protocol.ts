@@ -52,6 +52,9 @@ export interface WireSocket {
   query: string;
   tags: string[];
   attachment: Bytes;
+  /** Release 0.3.0 sends neither of these. */
+  prefixes?: string[];
+  autoResponseMillis?: number;
 }
 
 export interface Failure {
@@ -105,6 +108,10 @@ export interface ActivateMessage extends ObjectAddress {
   g: number;
   alarm?: number;
   sockets: WireSocket[];
+  /** Release 0.3.0 sends neither of these. */
+  maxStateBytes?: number;
+  /** The size of the commits that may be on their way to the log. */
+  windowBytes?: number;
 }
 
 export interface AuthorizeMessage extends ObjectAddress {
@@ -163,6 +170,8 @@ export interface Commit {
   event: number | undefined;
   /** Without `event`: the name of the principal whose event has started the code. */
   principal?: string;
+  /** When the runtime has given the automatic response to `event`. */
+  autoResponseMillis?: number;
   ops: Operation[];
   results: Result[];
   wantsRelease: boolean;

@@ -7,23 +7,10 @@ import { appendBytes } from '../storage/key-value.js';
 import { DurableObjectId } from '../stubs/object-id.js';
 import { DurableObject } from './cloudflare-workers.js';
 
-const CODE_PATTERN = /^[a-z0-9_]{1,64}$/;
+export { RefusedError } from '../refused-error.js';
+
 /** The most that an entry of the outbox adds to its target and payload. */
 const DELIVERY_OVERHEAD_BYTES = 64;
-
-export class RefusedError extends Error {
-  override readonly name = 'RefusedError';
-
-  constructor(
-    readonly code: string,
-    message: string,
-  ) {
-    super(message);
-    if (!CODE_PATTERN.test(code)) {
-      throw new TypeError(`the code of a refusal must match ${String(CODE_PATTERN)}: ${code}`);
-    }
-  }
-}
 
 /** Has no methods, since an RPC could call them. It marks a class that has `tenure.v1` handlers. */
 export class TenureObject extends DurableObject<DurableObjectState> {}

@@ -10,17 +10,25 @@ import {
 } from '../input-gate.js';
 import { MAX_ERROR_LENGTH } from '../limits.js';
 import { forgetSuspect, recordTaskEnd, recordTaskStart, type Suspect } from '../memory-guard.js';
-import type { Commit, Failure, Result } from '../protocol.js';
+import type { ActivateMessage, Commit, Failure, Result } from '../protocol.js';
 import { ObjectStore } from '../storage/object-store.js';
 import { recordRunningGeneration } from '../watchdog.js';
+import { CommitWindow } from './commit-window.js';
 import { LargeMessages } from './large-messages.js';
 
 interface ReleaseWaiter {
   readonly sequence: number;
   readonly resolve: () => void;
+  readonly reject: (error: Error) => void;
 }
 
 const HANDLER_FAILURE: Failure = { code: 'handler_failed', message: 'the handler threw' };
+
+/** The node may refuse a larger response, which must not take an applied transaction with it. */
+const MAX_JOINT_BODY_BYTES = 1 << 20;
+const MAX_JOINT_HEADER_LENGTH = 4000;
+/** The node counts this for each commit and for each operation. */
+const NODE_OVERHEAD_BYTES = 96;
 
 /** Decides at the end of an event's task whether its changes stay. */
 export type EventFinisher = () => void;
@@ -43,6 +51,10 @@ export class Committer implements GateOwner, Suspect {
   /** That of the code whose writes the next commit has. */
   #origin: Origin | undefined;
   #results: Result[] = [];
+  /** Each of these waits for the window, and then has a commit without operations. */
+  readonly #separateResults: Result[] = [];
+  readonly #window: CommitWindow;
+  #autoResponseMillis: number | undefined;
   #event: { readonly id: number; readonly finish: EventFinisher | undefined } | undefined;
   #lastSequence = 0;
   #wasBusy = false;
@@ -51,12 +63,13 @@ export class Committer implements GateOwner, Suspect {
   #closeReason: string | undefined;
 
   constructor(
-    generation: number,
+    activation: ActivateMessage,
     channel: Channel,
-    state: { entries: [string, Uint8Array][]; alarm: number | undefined },
+    entries: [string, Uint8Array][],
     onClose: () => void,
   ) {
-    this.generation = generation;
+    this.generation = activation.g;
+    this.#window = new CommitWindow(activation.windowBytes);
     this.#channel = channel;
     this.#onClose = onClose;
     this.store = new ObjectStore(
@@ -65,8 +78,9 @@ export class Committer implements GateOwner, Suspect {
         prepareWrite: () => this.#prepareWrite(),
         abort: (error) => this.failTransaction(error),
       },
-      state.entries,
-      state.alarm,
+      entries,
+      activation.alarm,
+      activation.maxStateBytes,
     );
   }
 
@@ -99,6 +113,10 @@ export class Committer implements GateOwner, Suspect {
   /** Makes the running task the one of event `id`. */
   startEvent(id: number, finish?: EventFinisher): void {
     this.#event = { id, finish };
+  }
+
+  setAutoResponseTime(timeMillis: number | undefined): void {
+    this.#autoResponseMillis = timeMillis;
   }
 
   finishTask(): void {
@@ -140,14 +158,29 @@ export class Committer implements GateOwner, Suspect {
 
   waitForOutputGate(): Promise<void> {
     this.#scheduleCommit();
-    return new Promise((resolve) => {
-      this.#releaseWaiters.push({ sequence: this.#lastSequence + 1, resolve });
+    return new Promise((resolve, reject) => {
+      this.#releaseWaiters.push({ sequence: this.#lastSequence + 1, resolve, reject });
     });
+  }
+
+  /** Rolls back the running handler, which has not written, together with its calls. */
+  refuseEvent(event: number, failure: Failure): void {
+    this.store.rollBackSavepoint();
+    while (this.#releaseWaiters.at(-1)?.sequence === this.#lastSequence + 1) {
+      this.#releaseWaiters.pop()?.reject(new Error('the handler that made this call has refused'));
+    }
+    this.addResult({ event, failure });
   }
 
   handleRelease(sequence: number): void {
     while (this.#releaseWaiters[0] !== undefined && this.#releaseWaiters[0].sequence <= sequence) {
       this.#releaseWaiters.shift()?.resolve();
+    }
+    this.#window.handleRelease(sequence);
+    if (this.#separateResults.length > 0) {
+      this.#scheduleCommit();
+    } else {
+      this.gate.setPaused(this.#window.isFull);
     }
   }
 
@@ -216,7 +249,9 @@ export class Committer implements GateOwner, Suspect {
   }
 
   get #isBusy(): boolean {
-    return this.#retentions.size > 0 || !this.#largeMessages.isEmpty;
+    return (
+      this.#retentions.size > 0 || !this.#largeMessages.isEmpty || this.#separateResults.length > 0
+    );
   }
 
   #commit(): void {
@@ -227,7 +262,7 @@ export class Committer implements GateOwner, Suspect {
       // An asynchronous transaction holds back everything but the releases of earlier commits.
       const isHeld = this.store.hasSavepoint;
       const ops = isHeld ? [] : this.#largeMessages.convertOperations(this.store.takeOperations());
-      const results = isHeld ? [] : this.#results.splice(0);
+      const results = isHeld ? [] : this.#takeSmallResults();
       const { eventId, principalName } = this.#origin ?? {};
       // The last writes of a request commit with its result, which follows even a deletion.
       const event = this.#event?.id ?? results.find((result) => result.event === eventId)?.event;
@@ -238,17 +273,61 @@ export class Committer implements GateOwner, Suspect {
         this.#sendCommit({ event, principal, ops, results, wantsRelease });
       }
       this.#origin = isHeld ? this.#origin : undefined;
+      this.#sendSeparateResults();
     } catch (error) {
       this.failTransaction(error);
     }
   }
 
+  #takeSmallResults(): Result[] {
+    let bodyBytes = 0;
+    return this.#results.splice(0).filter((result) => {
+      const { body, headers } = result.response ?? {};
+      const isSmall =
+        body === undefined ||
+        (bodyBytes + body.length <= MAX_JOINT_BODY_BYTES &&
+          JSON.stringify(headers).length <= MAX_JOINT_HEADER_LENGTH);
+      if (isSmall) {
+        bodyBytes += body?.length ?? 0;
+      } else {
+        this.#separateResults.push(result);
+      }
+      return isSmall;
+    });
+  }
+
+  #sendSeparateResults(): void {
+    for (let result; !this.#window.isFull && (result = this.#separateResults.shift());) {
+      this.#sendCommit({ event: result.event, ops: [], results: [result], wantsRelease: false });
+    }
+    if (this.#window.needsCheckpoint) {
+      this.#sendCommit({ event: undefined, ops: [], results: [], wantsRelease: true });
+    }
+    this.gate.setPaused(this.#window.isFull);
+  }
+
   #sendCommit(content: Omit<Commit, 'g' | 'sequence' | 'isBusy'>): void {
     const { event, principal, ops, results, wantsRelease } = content;
     const [g, sequence, isBusy] = [this.generation, this.#lastSequence + 1, this.#isBusy];
-    this.#channel.sendCommit({ g, sequence, event, principal, ops, results, wantsRelease, isBusy });
+    const autoResponseMillis = this.#autoResponseMillis;
+    const byteCount = this.#channel.sendCommit({
+      g,
+      sequence,
+      event,
+      principal,
+      autoResponseMillis,
+      ops,
+      results,
+      wantsRelease,
+      isBusy,
+    });
+    this.#window.addCommit(
+      sequence,
+      byteCount + (ops.length + 1) * NODE_OVERHEAD_BYTES,
+      wantsRelease,
+    );
     this.#lastSequence = sequence;
     this.#wasBusy = isBusy;
-    this.#event = undefined;
+    this.#event = this.#autoResponseMillis = undefined;
   }
 }

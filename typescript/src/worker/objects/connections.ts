@@ -1,7 +1,14 @@
 /** An instance's `tenure.v1` sockets. The node confirms, deduplicates and resumes them. */
 import { copyBytes } from '../conversions.js';
-import { checkSize, MAX_PAYLOAD_BYTES, MAX_PRESENCE_BYTES, normalizeKey } from '../limits.js';
+import {
+  checkSize,
+  MAX_PAYLOAD_BYTES,
+  MAX_PRESENCE_BYTES,
+  MAX_SUBSCRIPTION_COUNT,
+  normalizeKey,
+} from '../limits.js';
 import type { Operation, Principal, WireSocket } from '../protocol.js';
+import { RefusedError } from '../refused-error.js';
 import { checkCloseFrame, decodeAttachment, encodeAttachment } from '../web/web-socket.js';
 import { normalizeTags, type ConnectionOwner } from './plain-sockets.js';
 
@@ -17,6 +24,7 @@ export function copyPayload(
 
 interface ConnectionState {
   readonly tags: readonly string[];
+  readonly prefixes: readonly string[];
   readonly attachment: Uint8Array;
   readonly isOpen: boolean;
 }
@@ -36,7 +44,7 @@ export class Connection {
     this.principal = socket.principal;
     this.path = socket.path;
     this.query = new URLSearchParams(socket.query);
-    this.#state = { tags: socket.tags, attachment, isOpen: true };
+    this.#state = { tags: socket.tags, prefixes: socket.prefixes ?? [], attachment, isOpen: true };
   }
 
   static markClosed(connection: Connection): void {
@@ -66,11 +74,22 @@ export class Connection {
         'a prefix must not be empty or start with U+0000, which reserved keys do',
       );
     }
-    this.#apply(['subscribe', this.id, normalizeKey('the prefix', prefix)]);
+    const added = normalizeKey('the prefix', prefix);
+    const others = this.#state.prefixes.filter((other) => other !== added);
+    const overlapping = others.find((other) => other.startsWith(added) || added.startsWith(other));
+    if (overlapping !== undefined) {
+      throw new TypeError(`the prefix "${added}" overlaps the subscription to "${overlapping}"`);
+    } else if (others.length >= MAX_SUBSCRIPTION_COUNT) {
+      const message = `a connection has at most ${MAX_SUBSCRIPTION_COUNT} subscriptions`;
+      throw new RefusedError('limit_exceeded', message);
+    }
+    this.#apply(['subscribe', this.id, added], { prefixes: [...others, added] });
   }
 
   unsubscribe(prefix: string): void {
-    this.#apply(['unsubscribe', this.id, normalizeKey('the prefix', prefix)]);
+    const removed = normalizeKey('the prefix', prefix);
+    const prefixes = this.#state.prefixes.filter((other) => other !== removed);
+    this.#apply(['unsubscribe', this.id, removed], { prefixes });
   }
 
   setTags(newTags: readonly string[]): void {

@@ -22,6 +22,7 @@ import { CallAdmission } from '../stubs/call-order.js';
 import { DurableObjectId } from '../stubs/object-id.js';
 import { serveRpc } from '../stubs/rpc.js';
 import { bufferResponse, createRequest } from '../web/http.js';
+import { clearTimer, setTimeout } from '../web/timers.js';
 import { Committer } from './committer.js';
 import { Connection, copyPayload } from './connections.js';
 import { DurableObjectState, type InstanceParts } from './object-state.js';
@@ -42,6 +43,9 @@ export interface InstanceOptions {
   readonly onClose: () => void;
 }
 
+/** Cloudflare's. A handler that never settles would block all later alarms. */
+const ALARM_TIMEOUT_MILLIS = 15 * 60_000;
+const SYSTEM_NAME = 'system';
 const ANONYMOUS = Object.freeze({ name: ANONYMOUS_NAME, claims: Object.freeze({}) });
 const TRANSACTIONAL_HANDLERS = { send: 'onMessage', query: 'onQuery' } as const;
 
@@ -63,12 +67,7 @@ export class Instance implements InstanceParts {
   constructor(options: InstanceOptions) {
     const { objectClass, activation, blob, entries, channel, isAlarmDeletedWithAll } = options;
     this.id = new DurableObjectId(activation.type, activation.name);
-    this.committer = new Committer(
-      activation.g,
-      channel,
-      { entries, alarm: activation.alarm },
-      options.onClose,
-    );
+    this.committer = new Committer(activation, channel, entries, options.onClose);
     this.gate = this.committer.gate;
     this.store = this.committer.store;
     this.plainSockets = new PlainSockets(this, this.committer, (name, ...parameters) =>
@@ -87,8 +86,8 @@ export class Instance implements InstanceParts {
     }, {});
   }
 
-  emitOperation(operation: Operation): void {
-    this.store.addOutput(operation);
+  emitOperation(operation: Operation, isPlain?: boolean): void {
+    this.store.addOutput(operation, isPlain);
   }
 
   addUndoAction(undo: () => void): void {
@@ -136,6 +135,8 @@ export class Instance implements InstanceParts {
   #findPrincipalName(event: ObjectEvent): Origin['principalName'] {
     if (event.kind === 'request' || event.kind === 'send' || event.kind === 'query') {
       return event.principal?.name ?? ANONYMOUS_NAME;
+    } else if (event.kind === 'alarm') {
+      return SYSTEM_NAME;
     } else if (event.kind === 'message') {
       return this.#principalNamesBySocket.get(event.socket);
     } else if (event.kind === 'attach') {
@@ -168,7 +169,8 @@ export class Instance implements InstanceParts {
           typeof event.data === 'string' ? event.data : blob.copyBytes(event.data).buffer;
         const pair = typeof data === 'string' ? this.#state.getWebSocketAutoResponse() : null;
         const autoResponse = pair?.request === data ? pair.response : undefined;
-        this.plainSockets.handleMessage(event.socket, data, autoResponse);
+        const timeMillis = this.plainSockets.handleMessage(event.socket, data, autoResponse);
+        this.committer.setAutoResponseTime(timeMillis);
         return;
       }
       case 'closeFrame':
@@ -196,7 +198,10 @@ export class Instance implements InstanceParts {
   async #runAlarm(scheduledTime: number, retryCount: number): Promise<undefined> {
     const info = { scheduledTime, retryCount, isRetry: retryCount > 0 };
     const run = () => this.store.runAlarm(scheduledTime, () => this.#callHandler('alarm', info));
-    await (this.#lastAlarm = this.#lastAlarm.then(run, run));
+    const abort = () =>
+      this.committer.abort(new Error(`alarm() took over ${ALARM_TIMEOUT_MILLIS} ms`));
+    const timer = setTimeout(abort, ALARM_TIMEOUT_MILLIS);
+    await (this.#lastAlarm = this.#lastAlarm.then(run, run)).finally(() => clearTimer(timer));
   }
 
   #handleClose(event: AsynchronousEvent & { kind: 'close' }, blob: FrameBlob): void {
@@ -211,7 +216,7 @@ export class Instance implements InstanceParts {
     this.plainSockets.handleClose(socket.id, isSilent ? undefined : frame);
     const connection = this.#removeConnection(socket.id);
     if (connection && !isSilent && this.#object instanceof TenureObject) {
-      this.#notifyHandler('onClose', connection);
+      void this.#notifyHandler('onClose', connection);
     }
   }
 
@@ -219,7 +224,7 @@ export class Instance implements InstanceParts {
     const attachment = blob.copyBytes(socket.attachment);
     if (socket.isPlain) {
       this.#principalNamesBySocket.set(socket.id, socket.principal.name);
-      this.plainSockets.restoreSocket(socket.id, socket.tags, attachment);
+      this.plainSockets.restoreSocket(socket, attachment);
     } else {
       this.connections.set(socket.id, new Connection(this, socket, attachment));
     }
@@ -327,8 +332,7 @@ export class Instance implements InstanceParts {
     } else if (this.store.hasChanges || section.hasForeignAccess) {
       this.committer.failTransaction(error, describeFailure(error));
     } else {
-      this.store.rollBackSavepoint();
-      this.committer.addResult({ event: id, failure: describeFailure(error) });
+      this.committer.refuseEvent(id, describeFailure(error));
     }
   }
 
@@ -346,9 +350,9 @@ export class Instance implements InstanceParts {
   }
 
   /** Calls a handler whose result nobody awaits, if the class has it. */
-  #notifyHandler(name: string, ...parameters: unknown[]): void {
+  #notifyHandler(name: string, ...parameters: unknown[]): Promise<void> {
     const release = this.committer.retain();
-    callAsPromise(() => this.#findHandler(name)?.(...parameters)).then(
+    return callAsPromise(() => this.#findHandler(name)?.(...parameters)).then(
       release,
       (error: unknown) => {
         release();

@@ -1,15 +1,12 @@
 import type { InputGate } from '../input-gate.js';
 import { waitUntil } from '../modules/cloudflare-workers.js';
-import type { ObjectStore } from '../storage/object-store.js';
+import { AUTO_RESPONSE_KEY, type ObjectStore } from '../storage/object-store.js';
 import { DurableObjectStorage, type StorageOptions } from '../storage/storage.js';
 import { decodeValue, encodeValue } from '../storage/value-codec.js';
 import type { DurableObjectId } from '../stubs/object-id.js';
 import { getSocketState, WebSocketRequestResponsePair, type WebSocket } from '../web/web-socket.js';
 import type { Connection } from './connections.js';
 import type { ConnectionOwner, PlainSockets } from './plain-sockets.js';
-
-/** Stored, because it must outlast a hibernation. */
-const AUTO_RESPONSE_KEY = '\0autoResponse';
 
 /** The parts of an instance that the application reaches through its state. */
 export interface InstanceParts extends ConnectionOwner {

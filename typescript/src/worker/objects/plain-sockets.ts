@@ -2,7 +2,7 @@ import { randomUUID } from 'node:crypto';
 import { convertToString } from '../conversions.js';
 import type { GateOwner } from '../input-gate.js';
 import { MAX_TAG_COUNT, normalizeKey } from '../limits.js';
-import type { Operation } from '../protocol.js';
+import type { Operation, WireSocket } from '../protocol.js';
 import { clearTimer, setTimeout } from '../web/timers.js';
 import {
   CloseEvent,
@@ -16,7 +16,7 @@ const ATTACH_TIMEOUT_MILLIS = 30_000;
 const ABNORMAL_CLOSURE = 1006;
 
 /** Calls a method of the application's object, if it has it, and logs its exception. */
-type HandlerNotifier = (name: string, ...parameters: unknown[]) => void;
+type HandlerNotifier = (name: string, ...parameters: unknown[]) => Promise<void>;
 
 export interface CloseFrame {
   readonly code: number;
@@ -25,7 +25,7 @@ export interface CloseFrame {
 }
 
 export interface ConnectionOwner {
-  emitOperation(operation: Operation): void;
+  emitOperation(operation: Operation, isPlain?: boolean): void;
   /** Runs `undo` if the current transaction is rolled back. */
   addUndoAction(undo: () => void): void;
 }
@@ -36,7 +36,7 @@ interface Entry {
   readonly tags: readonly string[] | undefined;
   readonly release?: () => void;
   pendingClient?: { readonly token: string; readonly timer: ReturnType<typeof setTimeout> };
-  autoResponseTime?: Date;
+  autoResponseMillis?: number;
 }
 
 export function normalizeTags(tags: readonly unknown[]): string[] {
@@ -64,9 +64,9 @@ export class PlainSockets {
   }
 
   /** Adds a socket that an earlier instance accepted. */
-  restoreSocket(id: number, tags: readonly string[], attachment: Uint8Array): void {
+  restoreSocket({ id, tags, autoResponseMillis }: WireSocket, attachment: Uint8Array): void {
     const state = Object.assign(new SocketState(), { isAccepted: true, attachment });
-    this.#bindEntry(this.#addEntry({ state, tags }), id);
+    this.#bindEntry(this.#addEntry({ state, tags, autoResponseMillis }), id);
   }
 
   acceptHibernatable(state: SocketState, tags: readonly unknown[]): void {
@@ -123,13 +123,19 @@ export class PlainSockets {
   }
 
   getAutoResponseTime(state: SocketState): Date | null {
-    return this.#entries.get(state)?.autoResponseTime ?? null;
+    const timeMillis = this.#entries.get(state)?.autoResponseMillis;
+    return timeMillis === undefined ? null : new Date(timeMillis);
   }
 
-  handleMessage(id: number, data: ArrayBuffer | string, autoResponse: string | undefined): void {
+  /** Returns the time of the automatic response, if the message has got one. */
+  handleMessage(
+    id: number,
+    data: ArrayBuffer | string,
+    autoResponse: string | undefined,
+  ): number | undefined {
     const entry = this.#entriesById.get(id);
     if (entry === undefined) {
-      return;
+      return undefined;
     }
     const { webSocket, emit } = entry.state;
     if (entry.tags === undefined) {
@@ -138,11 +144,12 @@ export class PlainSockets {
       webSocket.dispatchEvent(event);
       webSocket.onmessage?.(event);
     } else if (autoResponse === undefined) {
-      this.#notifyHandler('webSocketMessage', webSocket, data);
+      void this.#notifyHandler('webSocketMessage', webSocket, data);
     } else {
-      entry.autoResponseTime = new Date();
       emit(['send', autoResponse]);
+      return (entry.autoResponseMillis = Date.now());
     }
+    return undefined;
   }
 
   /** Without `frame`, no handler runs. */
@@ -166,7 +173,7 @@ export class PlainSockets {
     this.#entriesById.set(id, entry);
     entry.state.emit = (output) => {
       const [name, ...fields] = output;
-      this.#owner.emitOperation([name, id, ...fields] as Operation);
+      this.#owner.emitOperation([name, id, ...fields] as Operation, true);
       this.#rememberState(entry.state, output);
     };
   }
@@ -206,9 +213,9 @@ export class PlainSockets {
     const { state, tags } = entry;
     state.hasReceivedClose = true;
     state.emit = () => undefined;
-    this.#hibernatableEntries.delete(entry);
     entry.release?.();
     if (frame === undefined) {
+      this.#hibernatableEntries.delete(entry);
       return;
     }
     const { code, reason, wasClean } = { ...frame, ...state.ownCloseFrame };
@@ -217,7 +224,10 @@ export class PlainSockets {
       state.webSocket.dispatchEvent(event);
       state.webSocket.onclose?.(event);
     } else {
-      this.#notifyHandler('webSocketClose', state.webSocket, code, reason, wasClean);
+      // As on Cloudflare, the socket is listed until its handler has finished.
+      void this.#notifyHandler('webSocketClose', state.webSocket, code, reason, wasClean).then(() =>
+        this.#hibernatableEntries.delete(entry),
+      );
     }
   }
 }

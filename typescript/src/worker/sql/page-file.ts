@@ -52,6 +52,10 @@ export class PageFile {
     return this.#pages.length * PAGE_BYTES;
   }
 
+  countStoredPages(): number {
+    return this.#pages.filter((page) => page !== undefined).length;
+  }
+
   /**
    * Whether the last writer had checked the file's integrity. Such a writer copies the change
    * counter to the application id. Releases up to 0.3.0, which could damage a file, only increment it.

@@ -1,13 +1,28 @@
-import { checkSize, MAX_TRANSACTION_BYTES, MAX_VALUE_BYTES } from '../limits.js';
+import {
+  checkSize,
+  MAX_OUTPUT_BYTES,
+  MAX_PAYLOAD_BYTES,
+  MAX_TRANSACTION_BYTES,
+  MAX_VALUE_BYTES,
+} from '../limits.js';
 import type { Operation } from '../protocol.js';
+import { RefusedError } from '../refused-error.js';
 import { Database, TransactionLostError } from '../sql/database.js';
-import { PAGE_KEY_PREFIX, PageFile } from '../sql/page-file.js';
+import { PAGE_BYTES, PAGE_KEY_PREFIX, PageFile } from '../sql/page-file.js';
 import type { QueryResult } from '../sql/statement.js';
 import { checkStackSpace } from '../stack-guard.js';
-import { SortedEntries } from './sorted-entries.js';
+import { getKeyBytes, SortedEntries } from './sorted-entries.js';
 
 /** The most that the node adds to the size of a write. */
 const OPERATION_OVERHEAD_BYTES = 16;
+
+/** The most that the node adds to the size of a message to one socket. */
+const OUTPUT_OVERHEAD_BYTES = 64;
+const EXEMPT_OUTPUT_OVERHEAD_BYTES = 65_536 * OUTPUT_OVERHEAD_BYTES;
+const STORED_PAGE_BYTES = getKeyBytes(`${PAGE_KEY_PREFIX}00000000`) + PAGE_BYTES;
+
+/** Stored, because it must outlast a hibernation. It belongs to the sockets, and not to storage. */
+export const AUTO_RESPONSE_KEY = '\0autoResponse';
 
 export interface StoreOwner {
   /** Runs before each read, and throws if the instance has ended. */
@@ -17,11 +32,19 @@ export interface StoreOwner {
   abort(error: unknown): void;
 }
 
+interface OutputSize {
+  readonly payloadBytes: number;
+  readonly overheadBytes: number;
+}
+
+const NO_OUTPUT: OutputSize = { payloadBytes: 0, overheadBytes: 0 };
+
 interface Savepoint {
   readonly undoActions: (() => void)[];
   readonly operationCount: number;
   readonly byteCount: number;
   readonly writeCount: number;
+  readonly outputSize: OutputSize;
   /** Whether it spans a handler, whose rollback after a write also ends the instance. */
   readonly isHandler: boolean;
 }
@@ -47,10 +70,20 @@ export class ObjectStore {
   #pageOperationIndex = 0;
   #byteCount = 0;
   #writeCount = 0;
+  #outputSize = NO_OUTPUT;
+  readonly #maxStateBytes: number;
+  /** Counted on demand. */
+  #storedPageCount: number | undefined;
   #isClosed = false;
 
-  constructor(owner: StoreOwner, entries: [string, Uint8Array][], alarmMillis: number | undefined) {
+  constructor(
+    owner: StoreOwner,
+    entries: [string, Uint8Array][],
+    alarmMillis: number | undefined,
+    maxStateBytes = Infinity,
+  ) {
     this.#owner = owner;
+    this.#maxStateBytes = maxStateBytes;
     this.#alarmMillis = alarmMillis;
     for (const [key, value] of entries) {
       if (key.startsWith(PAGE_KEY_PREFIX)) {
@@ -95,6 +128,10 @@ export class ObjectStore {
   put(key: string, value: Uint8Array, suffix?: Uint8Array): void {
     checkSize('the value', value, MAX_VALUE_BYTES);
     const logged = suffix ?? value;
+    const oldLength = suffix ? undefined : this.#entries.getValueLength(key);
+    this.#checkGrowth(
+      logged.length + (oldLength === undefined ? Buffer.byteLength(key) : -oldLength),
+    );
     this.addWrite([suffix ? 'append' : 'put', key, logged], Buffer.byteLength(key) + logged.length);
     this.#rememberEntry(key);
     this.#entries.set(key, value);
@@ -116,10 +153,15 @@ export class ObjectStore {
       throw new Error('Cannot call deleteAll() within a transaction');
     }
     this.addWrite(['deleteRange', '', null], 0);
+    const autoResponse = this.#entries.get(AUTO_RESPONSE_KEY);
     this.#entries.clear();
     this.#closeDatabase();
     this.#file.truncate(0);
     this.#pageOperations = [];
+    this.#storedPageCount = 0;
+    if (autoResponse !== undefined) {
+      this.put(AUTO_RESPONSE_KEY, autoResponse);
+    }
     this.#pageOperationIndex = this.#operations.length;
   }
 
@@ -195,19 +237,26 @@ export class ObjectStore {
     this.#operations.push(operation);
   }
 
-  /** Adds a message to sockets, or a change of one. */
-  addOutput(operation: Operation): void {
+  /**
+   * Adds a message to sockets, or a change of one.
+   *
+   * @param isPlain whether it goes to a plain socket, which can share its frame with others
+   */
+  addOutput(operation: Operation, isPlain = false): void {
     this.#owner.prepareWrite();
     const isLastInSavepoint =
       this.#operations.length > (this.#savepoints.at(-1)?.operationCount ?? 0);
     const last = isLastInSavepoint ? this.#operations.at(-1) : undefined;
     // A loop over the sockets repeats one message, which the node then copies and counts once.
     if (operation[0] === 'send' && last?.[0] === 'send' && last[2] === operation[2]) {
+      this.#countOutput(isPlain ? 0 : operation[2].length);
       const socketIds = typeof last[1] === 'number' ? (last[1] = [last[1]]) : last[1];
       socketIds.push(...[operation[1]].flat());
-    } else {
-      this.#operations.push(operation);
+      return;
+    } else if (operation[0] === 'send' || operation[0] === 'broadcast') {
+      this.#countOutput(Buffer.byteLength(operation[0] === 'send' ? operation[2] : operation[1]));
     }
+    this.#operations.push(operation);
   }
 
   /** Runs `undo` if the current savepoint is rolled back. */
@@ -225,6 +274,7 @@ export class ObjectStore {
       operationCount: this.#operations.length,
       byteCount: this.#byteCount,
       writeCount: this.#writeCount,
+      outputSize: this.#outputSize,
       isHandler,
     });
   }
@@ -245,6 +295,7 @@ export class ObjectStore {
       const lookups = savepoint.isHandler ? [] : dropped.filter(([name]) => name === 'listSockets');
       lookups.forEach((lookup) => this.#operations.push(lookup));
       this.#writeCount = savepoint.writeCount;
+      this.#outputSize = savepoint.outputSize;
       this.#byteCount = savepoint.byteCount;
     }
   }
@@ -254,11 +305,13 @@ export class ObjectStore {
     this.#database?.commit();
     let operations = this.#operations;
     if (this.#pageOperations.length > 0) {
+      this.#storedPageCount = undefined;
       const laterOperations = operations.splice(this.#pageOperationIndex);
       operations = operations.concat(this.#pageOperations.splice(0), laterOperations);
     }
     this.#operations = [];
     this.#byteCount = this.#writeCount = this.#pageOperationIndex = 0;
+    this.#outputSize = NO_OUTPUT;
     return operations;
   }
 
@@ -277,6 +330,34 @@ export class ObjectStore {
   #closeDatabase(): void {
     this.#database?.close();
     this.#database = undefined;
+  }
+
+  /** Counts the pages of earlier commits, so the node decides on those of this one. */
+  #checkGrowth(addedBytes: number): void {
+    const roomBytes = this.#maxStateBytes - this.#entries.byteCount - addedBytes;
+    if (
+      addedBytes > 0 &&
+      (this.#file.byteCount / PAGE_BYTES) * STORED_PAGE_BYTES > roomBytes &&
+      (this.#storedPageCount ??= this.#file.countStoredPages()) * STORED_PAGE_BYTES > roomBytes
+    ) {
+      const message = `the state would exceed its limit of ${this.#maxStateBytes} bytes`;
+      throw new RefusedError('limit_exceeded', message);
+    }
+  }
+
+  #countOutput(byteCount: number): void {
+    // A larger message stays in the worker.
+    const addedBytes = byteCount > MAX_PAYLOAD_BYTES ? 0 : byteCount;
+    const payloadBytes = this.#outputSize.payloadBytes + addedBytes;
+    const overheadBytes = this.#outputSize.overheadBytes + OUTPUT_OVERHEAD_BYTES;
+    const totalBytes = payloadBytes + Math.max(0, overheadBytes - EXEMPT_OUTPUT_OVERHEAD_BYTES);
+    if (totalBytes > MAX_OUTPUT_BYTES) {
+      throw new RangeError(
+        `a transaction would send ${totalBytes} bytes, but the limit is ${MAX_OUTPUT_BYTES}; ` +
+          'await storage.sync() to start another',
+      );
+    }
+    this.#outputSize = { payloadBytes, overheadBytes };
   }
 
   #rememberEntry(key: string): void {

@@ -12,6 +12,13 @@ export function compareKeys(left: string, right: string): number {
   return left.length - right.length;
 }
 
+const ENTRY_OVERHEAD_BYTES = 48;
+
+/** Returns what the node counts for an entry besides its value. */
+export function getKeyBytes(key: string): number {
+  return ENTRY_OVERHEAD_BYTES + Buffer.byteLength(key);
+}
+
 type KeyTree = InstanceType<typeof sortedBtree.default<string, undefined>>;
 
 /**
@@ -24,6 +31,16 @@ const MIN_ARRAY_BYTES = MIN_UNPOOLED_BYTES;
 export class SortedEntries {
   readonly #values = new Map<string, Uint8Array | string>();
   #keys: KeyTree | undefined;
+  #byteCount = 0;
+
+  /** The size that counts against the node's limit for a state. */
+  get byteCount(): number {
+    return this.#byteCount;
+  }
+
+  getValueLength(key: string): number | undefined {
+    return this.#values.get(key)?.length;
+  }
 
   /** Nobody may modify the result. */
   get(key: string): Uint8Array | undefined {
@@ -37,23 +54,28 @@ export class SortedEntries {
   }
 
   set(key: string, value: Uint8Array): void {
-    const oldCount = this.#values.size;
+    const oldLength = this.getValueLength(key);
     this.#values.set(
       key,
       value.length < MIN_ARRAY_BYTES ? viewAsBuffer(value).toString('latin1') : value,
     );
-    if (this.#values.size > oldCount) {
+    this.#byteCount += value.length - (oldLength ?? 0);
+    if (oldLength === undefined) {
+      this.#byteCount += getKeyBytes(key);
       this.#keys?.set(key, undefined);
     }
   }
 
   delete(key: string): void {
+    const length = this.getValueLength(key);
+    this.#byteCount -= length === undefined ? 0 : getKeyBytes(key) + length;
     this.#values.delete(key);
     this.#keys?.delete(key);
   }
 
   clear(): void {
     this.#values.clear();
+    this.#byteCount = 0;
     this.#keys = undefined;
   }
 

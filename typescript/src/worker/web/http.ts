@@ -2,6 +2,7 @@
 import { viewBytes } from '../conversions.js';
 import { checkSize, MAX_PAYLOAD_BYTES, MAX_RESPONSE_BYTES } from '../limits.js';
 import type { BufferedRequest, BufferedResponse } from '../protocol.js';
+import { RefusedError } from '../refused-error.js';
 import { findCodec } from './content-encoding.js';
 import { createHeadersFromEncoded, encodeHeaders, listEncodedHeaders } from './headers.js';
 import { getSocketState, SocketState, type WebSocket } from './web-socket.js';
@@ -98,6 +99,10 @@ export function createRequest({ method, url, headers, body }: BufferedRequest): 
     headers: createHeadersFromEncoded(headers),
     body: hasBody ? (body as BodyInit) : null,
   };
+  if (!URL.canParse(url)) {
+    // Node's error would be logged with the query, which may have a token.
+    throw new RefusedError('bad_request', 'the Host header is not a valid host');
+  }
   return new Request(url, { ...init, redirect: 'manual' });
 }
 

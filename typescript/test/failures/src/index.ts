@@ -41,7 +41,10 @@ export class Counter extends TenureObject<Env> {
         this.#increment();
         throw new RefusedError('failed_on_purpose', 'the increment is rolled back');
       case 'overflow':
-        this.ctx.storage.kv.put('large', new Uint8Array(5 << 20));
+        // Only the node checks the size of a transaction's pages.
+        this.ctx.storage.sql.exec(
+          `CREATE TABLE large AS SELECT randomblob(1e6) FROM json_each('[1, 2, 3, 4, 5]')`,
+        );
         return this.#increment();
       case 'crash':
         this.#increment();

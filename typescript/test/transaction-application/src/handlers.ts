@@ -30,6 +30,60 @@ export const handlers: Record<string, Handler | undefined> = {
     putShared(ctx, 'notice');
     findConnection(ctx, name)?.close(4403, 'revoked');
   },
+  closeAndSend({ ctx }, name) {
+    const connection = findConnection(ctx, name);
+    connection?.send('before');
+    connection?.close(4403, 'revoked');
+    connection?.send('after');
+    connection?.subscribe('other/');
+    broadcast(ctx, 'after');
+    broadcast(ctx, 'after', { tag: 'member' });
+  },
+  closeSelf(_scope, _argument, connection) {
+    connection.close(4000, 'requested');
+    return 'closing';
+  },
+  switchPrefix({ ctx }, _argument, connection) {
+    connection.subscribe('other/');
+    connection.unsubscribe('shared/');
+    putShared(ctx, 'secret');
+    ctx.storage.kv.put('other/key', Uint8Array.of(1));
+  },
+  closeAndRefuse({ ctx }, name) {
+    const connection = findConnection(ctx, name);
+    connection?.unsubscribe('shared/');
+    connection?.close(4403, 'revoked');
+    throw new RefusedError('not_now', 'refused');
+  },
+  callAndRefuse({ ctx, env }, key) {
+    const stub = env.VAULTS.getByName(`${ctx.id.name ?? ''}-receiver`);
+    stub.fetch(`http://vault/put/${key}`).catch(() => undefined);
+    if (key === 'refused') {
+      throw new RefusedError('not_now', 'refused');
+    }
+  },
+  append({ ctx: { storage } }, text) {
+    storage.kv.put('log', [...(storage.kv.get<string[]>('log') ?? []), text]);
+  },
+  selectOptimized: ({ ctx }) => ctx.storage.sql.exec('SELECT 1 AS is_optimized').toArray(),
+  replyWith({ ctx }, length) {
+    putShared(ctx, 'replied');
+    return 'x'.repeat(Number(length));
+  },
+  subscribeTo(_scope, prefixes, connection) {
+    prefixes.split(',').forEach((prefix) => connection.subscribe(prefix));
+  },
+  sendTooMuch({ ctx }, _argument, connection) {
+    putShared(ctx, 'sent');
+    for (let index = 0; index < 17; index++) {
+      connection.send(new Uint8Array(4 << 20).fill(index));
+    }
+  },
+  fillDatabase: ({ ctx: { storage } }) =>
+    void storage.sql.exec(
+      'CREATE TABLE blobs AS SELECT randomblob(2e6) FROM json_each(?)',
+      '[1,2,3,4,5,6,7]',
+    ),
   wakeAndRefuse({ ctx, waiters }, argument) {
     if (argument === 'write') {
       ctx.storage.kv.put('title', 'rolled back');

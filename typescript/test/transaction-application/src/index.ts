@@ -21,7 +21,16 @@ export class Vault extends TenureObject<Env> {
 
   static authorize({ token }: AccessRequest) {
     const [name = '', role = ''] = token.split(':');
-    return { name, claims: { role } };
+    if (role === 'banned') {
+      throw new RefusedError('banned', 'refused by the rule');
+    } else if (role === 'broken') {
+      throw new Error('the password is hunter2');
+    } else if (role === 'expiring') {
+      return { name, expiresAt: Date.now() + 3000 };
+    } else if (role === 'surrogate' || role === 'huge') {
+      return { name, claims: { [role === 'huge' ? 'x'.repeat(4_000_000) : '\ud800']: role } };
+    }
+    return name === '' ? null : { name, claims: { role } };
   }
 
   override onOpen(connection: Connection): void {

@@ -40,6 +40,32 @@ function emitEverything({ ctx, env }: Scope, text: string): void {
 
 export const requests: Record<string, Command | undefined> = {
   list: ({ ctx }) => Object.fromEntries(ctx.storage.kv.list()),
+  put: ({ ctx }, key) => ctx.storage.kv.put(key, true),
+  fill({ ctx: { storage } }, key) {
+    try {
+      storage.kv.put(key, new Uint8Array(7 << 20));
+      return 'stored';
+    } catch (error) {
+      return (error as RefusedError).code;
+    }
+  },
+  deleteAll: ({ ctx }) => ctx.storage.deleteAll(),
+  setAutoResponse: ({ ctx }) =>
+    ctx.setWebSocketAutoResponse(new WebSocketRequestResponsePair('ping', 'pong')),
+  readAutoResponseTimes: ({ ctx }) =>
+    ctx.getWebSockets().map((socket) => ctx.getWebSocketAutoResponseTimestamp(socket)),
+  writeAndRespond({ ctx }, kind) {
+    ctx.storage.kv.put('written', true);
+    if (kind === 'error') {
+      throw new Error('x'.repeat(100_000));
+    }
+    const headers = { 'x-header': 'x'.repeat(kind === 'header' ? 40_000 : 1) };
+    return new Response(new Uint8Array(2 << 20), { headers });
+  },
+  async download({ waiters }) {
+    await new Promise<void>((resolve) => waiters.push(resolve));
+    return new Response(new Uint8Array(8 << 20));
+  },
   countWaiters: ({ waiters }) => waiters.length,
   async rollBackEffects(scope, method) {
     const { ctx } = scope;

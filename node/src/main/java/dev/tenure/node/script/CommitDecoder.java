@@ -63,6 +63,7 @@ final class CommitDecoder {
                 other.readResult(result),
                 0,
                 isBusy,
+                0,
                 other.byteCount));
       }
     }
@@ -72,7 +73,14 @@ final class CommitDecoder {
     Principal principal = name.isString() ? Principal.named(name.stringValue()) : Principal.SYSTEM;
     commits.addFirst(
         new ScriptCommit(
-            eventId, principal, operations, ownResult, releaseSequence, isBusy, decoder.byteCount));
+            eventId,
+            principal,
+            operations,
+            ownResult,
+            releaseSequence,
+            isBusy,
+            message.path("autoResponseMillis").longValue(0),
+            decoder.byteCount));
     return commits;
   }
 

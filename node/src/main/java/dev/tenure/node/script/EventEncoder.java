@@ -23,7 +23,11 @@ final class EventEncoder {
 
   /** Returns the state in as many frames as it needs, and then the activation. */
   static WorkerProcess.Output encodeActivation(
-      long generation, ObjectId objectId, StateSnapshot state, List<ScriptEvent.Socket> sockets) {
+      long generation,
+      ObjectId objectId,
+      StateSnapshot state,
+      List<ScriptEvent.Socket> sockets,
+      ScriptHost.InstanceLimits limits) {
     Iterator<Entry> entries = state.scan("", null, false);
     return frame -> {
       if (entries.hasNext()) {
@@ -40,6 +44,8 @@ final class EventEncoder {
       }
       JsonGenerator json = frame.startMessage("activate").writeNumberProperty("g", generation);
       writeObjectId(json, objectId);
+      json.writeNumberProperty("maxStateBytes", limits.maxStateBytes());
+      json.writeNumberProperty("windowBytes", limits.windowBytes());
       Operation.SetAlarm alarm = state.getAlarm(ScriptHost.ALARM_NAME);
       if (alarm != null) {
         json.writeNumberProperty("alarm", AlarmRetry.decode(alarm).originalMillis());
@@ -136,6 +142,12 @@ final class EventEncoder {
     json.writeArrayPropertyStart("tags");
     socket.state().tags().forEach(json::writeString);
     json.writeEndArray();
+    json.writeArrayPropertyStart("prefixes");
+    socket.state().prefixes().forEach(json::writeString);
+    json.writeEndArray();
+    if (socket.autoResponseMillis() != 0) {
+      json.writeNumberProperty("autoResponseMillis", socket.autoResponseMillis());
+    }
     frame.writeBytesProperty("attachment", socket.state().attachment());
     json.writeEndObject();
   }

@@ -186,7 +186,9 @@ final class ShardWorker implements ScriptHost {
     stateBytes += byteCount;
     instances.put(instance.generation, instance);
     dropIdleInstances();
-    send(EventEncoder.encodeActivation(instance.generation, objectId, state, sockets));
+    send(
+        EventEncoder.encodeActivation(
+            instance.generation, objectId, state, sockets, listener.getLimits()));
     return instance;
   }
 

@@ -317,6 +317,7 @@ public final class ScriptLedger {
             result,
             releaseSequence,
             isBusy,
+            0,
             100L * operations.size()));
     operations = new ArrayList<>();
   }

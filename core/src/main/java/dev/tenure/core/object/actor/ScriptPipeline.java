@@ -24,12 +24,16 @@ import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.history.RestoreNotices;
 import dev.tenure.core.storage.state.ClientWindow;
 import dev.tenure.core.storage.state.ObjectState;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.Limits;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,12 +60,22 @@ final class ScriptPipeline {
   /** After this many losses in a row without a commit, the events fail instead of running again. */
   private static final int MAX_LOSS_COUNT = 3;
 
+  /** The most that a Send adds to its client's window, besides its connection's present state. */
+  private static final int MAX_OUTCOME_BYTES = Limits.MAX_REPLY_BYTES + (21 << 10);
+
+  /** As on Cloudflare, timers and I/O alone keep an instance for this long after its last event. */
+  private static final long BACKGROUND_TIMEOUT_NANOS = Duration.ofSeconds(70).toNanos();
+
   private static final int SERVICE_RESTART = 1012;
 
   private final ActorHandle actor;
   private final ScriptHost host;
   private final Mailbox mailbox;
   private final Runnable requestTurn;
+
+  /** Outlasts the instances, as the sockets do. */
+  private final Map<Session, Long> autoResponseMillis = new WeakHashMap<>();
+
   private @Nullable Generation generation;
   private int lossCount;
 
@@ -217,8 +231,7 @@ final class ScriptPipeline {
           new ScriptEvent.Plain(session.getConnectionId(), message);
       case SocketWork.Query(Session session, var query) when isOpen(session) ->
           new ScriptEvent.Query(session.getConnectionId(), session.getPrincipal(), query.payload());
-      case SendWork(Session session, var send)
-          when isOpen(session) && send.number() == current.predictLastNumber(session) + 1 ->
+      case SendWork(Session session, var send) when current.isCertainToRun(session, send) ->
           new ScriptEvent.Send(session.getConnectionId(), session.getPrincipal(), send.payload());
       default -> null;
     };
@@ -248,9 +261,13 @@ final class ScriptPipeline {
               ? work
               : new ScriptCommitWork.Abandonment(work, message));
     }
-    if (lost.isBusy || loss.isOwnFailure() || lost.hasFailed) {
+    boolean closesSockets =
+        lost.isBusy || loss.isOwnFailure() || (lost.hasFailed && !lost.hasRefusedEvent);
+    if (closesSockets || lost.hasFailed) {
       LOGGER.warn("{} was reset: {}", actor.getOwned().getId(), loss.message());
       actor.recordEvent("script_reset");
+    }
+    if (closesSockets) {
       closePlainSockets();
     }
   }
@@ -279,6 +296,12 @@ final class ScriptPipeline {
     int unfinishedCommitCount;
     boolean isBusy;
     boolean hasFailed;
+
+    /** Whether it has failed because of one event, whose sender alone has to learn of that. */
+    boolean hasRefusedEvent;
+
+    private long largestCommitBytes;
+    private long lastEventNanos;
     private long unstartedBytes;
     private long lastEventId;
     private boolean hasExclusiveEvent;
@@ -289,13 +312,20 @@ final class ScriptPipeline {
       actor
           .getConnections()
           .getOpenStates()
-          .forEach((session, state) -> sockets.add(ScriptEvent.Socket.of(session, state)));
+          .forEach(
+              (session, state) ->
+                  sockets.add(
+                      ScriptEvent.Socket.of(session, state)
+                          .withAutoResponseMillis(autoResponseMillis.getOrDefault(session, 0L))));
       instance = host.activate(actor.getOwned().getId(), getState().snapshot(), sockets, this);
     }
 
     @Override
     public void handleCommit(ScriptCommit commit) {
-      if (commits.getByteCount() > COMMIT_QUEUE_FACTOR * actor.getConfig().maxMailboxBytes()) {
+      // An instance exceeds its window by one commit, which may be a large response.
+      largestCommitBytes = Math.max(commits.isEmpty() ? 0 : largestCommitBytes, commit.byteCount());
+      if (commits.getByteCount() - largestCommitBytes
+          > COMMIT_QUEUE_FACTOR * actor.getConfig().maxMailboxBytes()) {
         fail("it writes faster than the log commits");
       } else {
         commits.addLast(commit);
@@ -311,7 +341,22 @@ final class ScriptPipeline {
 
     @Override
     public boolean isIdle() {
-      return !isBusy && events.isEmpty() && commits.isEmpty() && unfinishedCommitCount == 0;
+      return events.isEmpty()
+          && commits.isEmpty()
+          && unfinishedCommitCount == 0
+          && (!isBusy || hasBackgroundTimedOut());
+    }
+
+    @Override
+    public ScriptHost.InstanceLimits getLimits() {
+      return new ScriptHost.InstanceLimits(
+          actor.getConfig().maxObjectStateBytes(),
+          COMMIT_QUEUE_FACTOR / 2 * actor.getConfig().maxMailboxBytes());
+    }
+
+    private boolean hasBackgroundTimedOut() {
+      return actor.getSessions().getCount() == 0
+          && actor.getScheduler().getMonotonicNanos() - lastEventNanos > BACKGROUND_TIMEOUT_NANOS;
     }
 
     void fail(String message) {
@@ -349,15 +394,22 @@ final class ScriptPipeline {
       return events.values().stream().anyMatch(event -> event.work instanceof ScriptAlarmWork);
     }
 
-    /** Returns the number of the client's last Send once its events have committed, or -1. */
-    long predictLastNumber(Session session) {
-      Long dispatchedNumber = lastSendNumbers.get(session);
-      if (dispatchedNumber != null) {
-        return dispatchedNumber;
+    /** Predicts the checks of {@link SendWork}, for the time when all events have committed. */
+    boolean isCertainToRun(Session session, ClientFrame.Send send) {
+      ConnectionState connection = actor.getConnections().findOpenState(session);
+      ObjectState state = getState();
+      ClientWindow window = state.getClient(session.getPrincipal().name(), session.getClientId());
+      if (connection == null || window == null) {
+        return false;
       }
-      ClientWindow window =
-          getState().getClient(session.getPrincipal().name(), session.getClientId());
-      return window == null ? -1 : window.getLastNumber();
+      long lastNumber = lastSendNumbers.getOrDefault(session, window.getLastNumber());
+      long outcomeBytes = MAX_OUTCOME_BYTES + connection.getByteCount();
+      long maxAddedBytes = (lastNumber - window.getLastNumber()) * outcomeBytes;
+      long tableBytes = state.getByteSize() - state.getStorageByteSize();
+      return send.number() == lastNumber + 1
+          && send.confirmedThrough() < send.number()
+          && window.hasRoomFor(send.confirmedThrough(), maxAddedBytes)
+          && tableBytes + unstartedCount * outcomeBytes <= actor.getConfig().maxObjectStateBytes();
     }
 
     void dispatch(Event event, ScriptEvent content) {
@@ -419,7 +471,9 @@ final class ScriptPipeline {
       @Override
       public void handleLogged(boolean isApplied) {
         unfinishedCommitCount--;
-        isBusy = commit.isBusy();
+        // A refused commit may be the last work of a timer.
+        isBusy = commit.isBusy() || (isBusy && !isApplied);
+        hasRefusedEvent |= !isApplied && !hasFailed && event != null;
         if (event != null) {
           advanceEvent(event, isApplied);
         }
@@ -443,11 +497,17 @@ final class ScriptPipeline {
         }
         if (advanced.work instanceof SendWork(Session session, var send)) {
           lastSendNumbers.remove(session, send.number());
+        } else if (commit.autoResponseMillis() != 0
+            && advanced.work instanceof SocketWork.Plain plain) {
+          autoResponseMillis.put(plain.session(), commit.autoResponseMillis());
         }
         boolean mayContinue =
             advanced.work instanceof HttpWork || advanced.work instanceof ScriptAlarmWork;
         if (!isApplied || !mayContinue || commit.result() != null) {
           events.remove(commit.eventId());
+          if (isBusy) {
+            lastEventNanos = actor.getScheduler().getMonotonicNanos();
+          }
         }
       }
     }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param result that of the event, unless a request or an alarm continues
  * @param releaseSequence what to report once it has passed the output gate, or 0
  * @param isBusy whether the instance holds timers, I/O or sockets that would end with it
+ * @param autoResponseMillis when the runtime has answered the event's message itself, or 0
  */
 public record ScriptCommit(
     long eventId,
@@ -27,6 +28,7 @@ public record ScriptCommit(
     @Nullable Result result,
     long releaseSequence,
     boolean isBusy,
+    long autoResponseMillis,
     long byteCount) {
   public static final long NO_EVENT = 0;
 

@@ -12,16 +12,30 @@ import dev.tenure.core.session.endpoint.PlainMessage;
 
 /** The input of a script's handler. It is immutable. */
 public sealed interface ScriptEvent {
-  /** A connection, as an instance learns of it. */
+  /**
+   * A connection, as an instance learns of it.
+   *
+   * @param autoResponseMillis when an earlier instance last gave it the automatic response, or 0
+   */
   record Socket(
-      long id, boolean isPlain, Principal principal, Request request, ConnectionState state) {
+      long id,
+      boolean isPlain,
+      Principal principal,
+      Request request,
+      ConnectionState state,
+      long autoResponseMillis) {
     public static Socket of(Session session, ConnectionState state) {
       return new Socket(
           session.getConnectionId(),
           session.isPlain(),
           session.getPrincipal(),
           session.createRequest(),
-          state);
+          state,
+          0);
+    }
+
+    public Socket withAutoResponseMillis(long timeMillis) {
+      return new Socket(id, isPlain, principal, request, state, timeMillis);
     }
   }
 

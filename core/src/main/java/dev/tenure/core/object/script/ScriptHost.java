@@ -47,7 +47,16 @@ public interface ScriptHost {
 
     /** Whether the instance has no work in progress, so that another could take its place. */
     boolean isIdle();
+
+    InstanceLimits getLimits();
   }
+
+  /**
+   * What an instance checks itself, because the host can only discard one that exceeds it.
+   *
+   * @param windowBytes bounds the commits that have not passed the output gate
+   */
+  record InstanceLimits(long maxStateBytes, long windowBytes) {}
 
   /**
    * Why an instance has ended.

@@ -76,7 +76,12 @@ public record ScriptCommitWork(
       if (cause != null) {
         cause.refuse(runtime, refusal);
       }
-      finish(runtime, false);
+      // Only the answer is lost, such as a large one for which the node has no memory.
+      boolean isOnlyAnswer =
+          commit.operations().isEmpty()
+              && commit.result() != null
+              && (cause instanceof HttpWork || cause instanceof SocketWork.Query);
+      finish(runtime, isOnlyAnswer);
     }
   }
 

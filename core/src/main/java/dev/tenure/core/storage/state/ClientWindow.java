@@ -78,9 +78,14 @@ public final class ClientWindow extends StoredValue {
    * encoded in one piece, so it must not be much larger than a value.
    */
   public boolean isFull(long confirmedThrough) {
-    return length > Limits.MAX_UNCONFIRMED_REPLY_BYTES
-        && getLengthFrom(end - countOutcomesAbove(confirmedThrough))
-            > Limits.MAX_UNCONFIRMED_REPLY_BYTES;
+    return !hasRoomFor(confirmedThrough, 0);
+  }
+
+  /** Whether the window would not be full with further outcomes of {@code addedBytes}. */
+  public boolean hasRoomFor(long confirmedThrough, long addedBytes) {
+    long maxLength = Limits.MAX_UNCONFIRMED_REPLY_BYTES - addedBytes;
+    return length <= maxLength
+        || getLengthFrom(end - countOutcomesAbove(confirmedThrough)) <= maxLength;
   }
 
   private int countOutcomesAbove(long number) {

@@ -1,0 +1,70 @@
+/** One instance, with a stand-in for its node. */
+import type { Socket } from 'node:net';
+import { PassThrough } from 'node:stream';
+import * as timers from 'node:timers';
+import { setImmediate } from 'node:timers/promises';
+import { expect, test, vi } from 'vitest';
+import { Channel, FrameBlob } from '../src/worker/channel.js';
+import { Instance, type ObjectClass } from '../src/worker/objects/instance.js';
+import type { ActivateMessage } from '../src/worker/protocol.js';
+
+vi.mock('node:timers', { spy: true });
+
+const EMPTY_BLOB = new FrameBlob(Buffer.alloc(0));
+
+function activateInstance(objectClass: ObjectClass, options: Partial<ActivateMessage>) {
+  const channel = new Channel(new PassThrough() as unknown as Socket, () => undefined);
+  const sendMessage = vi.spyOn(channel, 'sendMessage').mockReturnValue();
+  const sendCommit = vi.spyOn(channel, 'sendCommit').mockReturnValue(1000);
+  const instance = new Instance({
+    objectClass,
+    activation: { t: 'activate', g: 1, type: 'test', name: 'test', sockets: [], ...options },
+    blob: EMPTY_BLOB,
+    entries: [],
+    channel,
+    isAlarmDeletedWithAll: true,
+    onClose: () => undefined,
+  });
+  return { instance, sendMessage, listCommits: () => sendCommit.mock.calls.flat() };
+}
+
+async function runPendingTasks(): Promise<void> {
+  for (let count = 0; count < 10; count++) {
+    await setImmediate();
+  }
+}
+
+test('starts no event while its window of commits is full', async () => {
+  const { instance, listCommits } = activateInstance(Object, { windowBytes: 10_000 });
+  const countEvents = () => listCommits().filter(({ event }) => event !== undefined).length;
+  for (let id = 1; id <= 100; id++) {
+    instance.enqueueEvent({ id, kind: 'lost', socket: id }, EMPTY_BLOB);
+  }
+  await runPendingTasks();
+  expect(countEvents()).toBeLessThanOrEqual(10);
+
+  for (let round = 0; round < 100 && countEvents() < 100; round++) {
+    instance.committer.handleRelease(listCommits().findLast((c) => c.wantsRelease)?.sequence ?? 0);
+    await runPendingTasks();
+  }
+
+  expect(countEvents()).toBe(100);
+});
+
+test('ends if an alarm has not settled after 15 minutes', async () => {
+  class Sleeper {
+    alarm(): Promise<void> {
+      return new Promise(() => undefined);
+    }
+  }
+  vi.spyOn(console, 'error').mockReturnValue();
+  const { instance, sendMessage } = activateInstance(Sleeper, { alarm: 1 });
+  instance.enqueueEvent({ id: 1, kind: 'alarm', time: 1, retryCount: 0 }, EMPTY_BLOB);
+  await runPendingTasks();
+  const { calls } = vi.mocked(timers.setTimeout).mock;
+
+  calls.find(([, delayMillis]) => delayMillis === 15 * 60_000)?.[0]();
+  await runPendingTasks();
+
+  expect(sendMessage).toHaveBeenCalledWith(expect.objectContaining({ t: 'abort' }));
+});
