@@ -3,6 +3,7 @@ import type { Socket } from 'node:net';
 import { PassThrough } from 'node:stream';
 import * as timers from 'node:timers';
 import { setImmediate } from 'node:timers/promises';
+import { inspect } from 'node:util';
 import { expect, test, vi } from 'vitest';
 import { Channel, FrameBlob } from '../src/worker/channel.js';
 import { Instance, type ObjectClass } from '../src/worker/objects/instance.js';
@@ -67,4 +68,18 @@ test('ends if an alarm has not settled after 15 minutes', async () => {
   await runPendingTasks();
 
   expect(sendMessage).toHaveBeenCalledWith(expect.objectContaining({ t: 'abort' }));
+});
+
+test('logs no token of a request whose Host is invalid', async () => {
+  const logError = vi.spyOn(console, 'error').mockReturnValue();
+  const { instance, listCommits } = activateInstance(Object, {});
+  const url = 'http://a:b/?token=hunter2';
+  const request = { method: 'GET', url, headers: [], body: [0, 0] as const };
+  const principal = { name: 'ada', claims: {} };
+
+  instance.enqueueEvent({ id: 1, kind: 'request', request, principal }, EMPTY_BLOB);
+  await runPendingTasks();
+
+  expect(listCommits()[0]?.results[0]?.failure?.code).toBe('bad_request');
+  expect(inspect(logError.mock.calls)).not.toContain('hunter2');
 });

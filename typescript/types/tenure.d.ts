@@ -36,7 +36,7 @@ declare module 'tenure:objects' {
     readonly isOpen: boolean;
     send(data: Payload): void;
     close(code?: number, reason?: string): void;
-    /** Sends the keys that start with `prefix`, and then their changes. Store `Uint8Array` values. */
+    /** Sends the keys that start with `prefix`, and then their changes. Prefixes must not overlap. */
     subscribe(prefix: string): void;
     unsubscribe(prefix: string): void;
     setTags(tags: readonly string[]): void;
@@ -92,7 +92,7 @@ declare module 'tenure:objects' {
   /** Returns the open `tenure.v1` sockets, oldest first. */
   export function getConnections(ctx: DurableObjectState, tag?: string): Connection[];
 
-  /** Sends a binary message to every socket, to those with `tag`, or to all but one. */
+  /** Sends a binary message to every socket, or to those with `tag`, but not to `except`. */
   export function broadcast(
     ctx: DurableObjectState,
     data: Payload,

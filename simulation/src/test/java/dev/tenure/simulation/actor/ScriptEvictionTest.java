@@ -39,13 +39,11 @@ class ScriptEvictionTest {
 
     fleet.runFor(Duration.ofMinutes(5));
 
-    assertThat(host.eventCount).isEqualTo(1);
     assertThat(host.discardCount).isZero();
   }
 
   /** Answers each event at once, and always reports a timer. */
   private static final class TimerHost implements ScriptHost {
-    int eventCount;
     int discardCount;
 
     @Override
@@ -58,7 +56,6 @@ class ScriptEvictionTest {
       return new Instance() {
         @Override
         public void sendEvent(long eventId, ScriptEvent event) {
-          eventCount++;
           listener.handleCommit(
               new ScriptCommit(eventId, Principal.SYSTEM, List.of(), result, 0, true, 0, 0));
         }

@@ -1,0 +1,13 @@
+# One client reset a script for all others
+
+**Found by** an independent test.
+
+**Symptom.** Large pipelined replies, a large keyed response, a long error, overlapping prefixes or many downloads closed every plain socket.
+
+**Cause.** The node refused a commit that the worker had applied, and failed an instance whose commits queued up.
+
+**Fix.** The worker checks prefixes, output and the state's size, sends a large response apart from its writes, and has a window of commits. The node sends only writes whose replies fit. If it still refuses one event's commit, an idle instance's hibernating sockets stay open.
+
+**Cost.** One client has about 95 writes in a worker at a time, instead of 256. A response that is too large fails with its writes applied.
+
+**Test.** `transactions.test.ts`, "the instance outlasts" and "outlasts another client's"; `instance.test.ts`.
