@@ -206,6 +206,7 @@ class ScriptSalvageTest {
               isLast ? new ScriptCommit.Result(Response.text(200, ""), new byte[0], null) : null,
               0,
               false,
+              0,
               100);
       loop.post((index + 1) * 1_000_000L, () -> listener.handleCommit(commit));
     }
