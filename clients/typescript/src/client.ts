@@ -228,7 +228,7 @@ export class TenureClient extends Emitter<ClientEvents> {
       .filter((queue) => queue.size > 0)
       .map((queue) => ({
         ...queue.suspend(),
-        principal: queue.principal ?? this.#principalGuard.expectedPrincipal,
+        ...this.#principalGuard.describeSuspendedQueue(queue),
       }));
     const text = encodeSuspendedWrites({
       queues,
@@ -276,6 +276,7 @@ export class TenureClient extends Emitter<ClientEvents> {
       .flatMap((state) =>
         this.#writes.adopt({
           ...state,
+          principal: this.#principalGuard.resolveSuspendedPrincipal(state),
           position: state.position ?? uncheckedPosition,
           isShared: true,
         }),

@@ -1,7 +1,7 @@
 // What this browser knows about deleted objects. The objects that have had one name differ in their
 // generation, which is the `deletedEpoch` of their Welcome. The record is in localStorage, because
-// it must be written before a listener of `object_deleted` can unload the page. One that
-// localStorage refuses goes to IndexedDB.
+// it must be written before a listener of `object_deleted` can unload the page. IndexedDB has
+// it too, because localStorage may refuse it, or lose it in a browser crash.
 import { parsePartition, readValue, type Tables } from './indexed-db.js';
 import { listKeySuffixes, readItem, writeItem } from './local-storage.js';
 
@@ -20,9 +20,9 @@ interface Deletion {
 
 const NO_DELETION: Deletion = { generation: -1, timeMillis: -1 };
 
-/** The records that localStorage has refused to any page, by key. */
-const refusedDeletions = new Map<string, Deletion>();
-/** The keys of those that IndexedDB lacks too. */
+/** The records that this page has written, or has read from IndexedDB, by key. */
+const knownDeletions = new Map<string, Deletion>();
+/** The keys of those that IndexedDB lacks. */
 const unsavedKeys = new Set<string>();
 
 export function recordDeletion(partition: string, generation = -1): void {
@@ -58,30 +58,30 @@ export function precedesDeletion(partition: string, timeMillis: number): boolean
 }
 
 export function hasDeletions(): boolean {
-  return refusedDeletions.size + listKeySuffixes(KEY_PREFIX).length > 0;
+  return knownDeletions.size + listKeySuffixes(KEY_PREFIX).length > 0;
 }
 
 export function hasUnsavedDeletion(partition: string): boolean {
   return unsavedKeys.has(formatKey(partition));
 }
 
-/** Reads the record that localStorage has refused to another page. */
+/** Reads the record that localStorage may lack. */
 export async function loadDeletion(tables: Tables, partition: string): Promise<void> {
   const key = formatKey(partition);
   const stored = await readValue<Deletion>(tables.queues, key);
   if (stored !== undefined) {
-    refusedDeletions.set(key, mergeDeletions(stored, refusedDeletions.get(key)));
+    knownDeletions.set(key, mergeDeletions(stored, knownDeletions.get(key)));
   }
 }
 
 export async function saveDeletion(tables: Tables, partition: string): Promise<void> {
   await loadDeletion(tables, partition);
   const key = formatKey(partition);
-  const deletion = refusedDeletions.get(key);
+  const deletion = knownDeletions.get(key);
   tables.queues.put(deletion, key);
   tables.queues.transaction.addEventListener(
     'complete',
-    () => refusedDeletions.get(key) === deletion && unsavedKeys.delete(key),
+    () => knownDeletions.get(key) === deletion && unsavedKeys.delete(key),
   );
 }
 
@@ -89,7 +89,7 @@ function readDeletion(partition: string): Deletion {
   const key = formatKey(partition);
   const text = readItem(key);
   const stored = text === undefined ? NO_DELETION : (JSON.parse(text) as Deletion);
-  return mergeDeletions(stored, refusedDeletions.get(key));
+  return mergeDeletions(stored, knownDeletions.get(key));
 }
 
 function mergeDeletions(first: Deletion, second = NO_DELETION): Deletion {
@@ -106,10 +106,9 @@ function mergeDeletions(first: Deletion, second = NO_DELETION): Deletion {
 
 function writeDeletion(partition: string, deletion: Deletion): void {
   const key = formatKey(partition);
-  if (!writeItem(key, JSON.stringify(deletion))) {
-    refusedDeletions.set(key, deletion);
-    unsavedKeys.add(key);
-  }
+  writeItem(key, JSON.stringify(deletion));
+  knownDeletions.set(key, deletion);
+  unsavedKeys.add(key);
 }
 
 /** All principals share the key. */

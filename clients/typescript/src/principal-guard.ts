@@ -37,6 +37,20 @@ export class PrincipalGuard {
     return principal ?? (hasSameConfiguration ? undefined : configuredPrincipal);
   }
 
+  /** Earlier libraries read only `principal`, so it is set even if no Welcome has named it. */
+  describeSuspendedQueue(queue: WriteQueue): Pick<QueueState, 'principal' | 'configuredPrincipal'> {
+    const principal = queue.principal ?? this.#boundPrincipal;
+    return principal === undefined
+      ? { principal: this.configuredPrincipal, configuredPrincipal: this.configuredPrincipal }
+      : { principal };
+  }
+
+  resolveSuspendedPrincipal(state: QueueState): string | undefined {
+    return state.configuredPrincipal === undefined
+      ? state.principal
+      : this.resolvePrincipal({ ...state, principal: undefined });
+  }
+
   /** Records the principal of a Welcome. Returns an error if it is not this client's. */
   bindClient(principal: string): TenureError | undefined {
     // A node of release 0.1.0 does not state it.

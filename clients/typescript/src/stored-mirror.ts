@@ -179,8 +179,7 @@ export class StoredMirror {
     if (!this.#needsSave) {
       return;
     }
-    const { position: stored, expiresAtMillis = 0 } =
-      (await readValue<MirrorHeader>(tables.mirrors, this.#key)) ?? {};
+    const stored = (await readValue<MirrorHeader>(tables.mirrors, this.#key))?.position;
     const access = getAccess();
     const { prefix, position, entries, isSynced } = this.#mirror;
     this.#needsSave = false;
@@ -197,8 +196,8 @@ export class StoredMirror {
     }
     let keys: Iterable<string> = this.#changedKeys;
     if (stored && comparePositions(stored, position) === 0) {
-      // A disconnected tab must not lower the expiry of a connected one.
-      if (!isSynced && (access.expiresAtMillis ?? 0) <= expiresAtMillis) {
+      // Only a subscription shows that the token may read this prefix.
+      if (!isSynced) {
         return;
       }
       keys = [];

@@ -405,6 +405,24 @@ test('stays at a configured URL after a move to the owner has failed', async () 
   expect(client.owner).toEqual({ name: 'owner', url: owner.url });
 });
 
+test.each([
+  ['ada', 1],
+  ['bob', 0],
+])(
+  'resumes the write of a client without a Welcome as anonymous if configured alike: %s',
+  async (principal, pendingCount) => {
+    const { client } = await startClient({ principal: 'ada' });
+    void client.send('a').catch(() => undefined);
+
+    const successor = await startClient({ principal, resume: client.suspend() });
+    const connection = await successor.server.acceptConnection();
+    connection.sendFrame(WELCOME, 7, createPosition(0), 'node-1', '', 'anonymous');
+
+    await waitUntil(() => connection.sends.length + successor.client.listHeldWrites().length > 0);
+    expect(successor.client.pendingWriteCount).toBe(pendingCount);
+  },
+);
+
 test('holds the writes of a closed client, and passes them on through suspend', async () => {
   const { server, client } = await startClient();
   void client.send('a').catch(() => undefined);

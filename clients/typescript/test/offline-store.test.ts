@@ -726,6 +726,20 @@ test('shows the stored mirror of a revoked user only until the last token expire
   expect(await countStoredEntries({ loadsMirrors: true })).toBe(1);
 });
 
+test('a later token does not extend the stored mirror of a prefix that it may not read', async () => {
+  const token = () => ({ token: 'first', expiresInMillis: 60_000 });
+  const author = await openClient(browser.openPage(), { token });
+  await browser.waitFor(author.client.send('a/first=1'));
+  await browser.waitFor(author.store.flush());
+  author.crash();
+  browser.object.setSubscriptions(['b/']);
+
+  await openClient(browser.openPage(), { token });
+  await browser.advanceTime(70_000);
+
+  expect(await countStoredEntries()).toBe(0);
+});
+
 test('a closed client refuses to discard the held writes that its store keeps', async () => {
   const tab = await openSyncedTab();
   browser.network.setOnline(false);
@@ -1090,6 +1104,20 @@ test('does not send a discarded write that a browser crash restores in localStor
   restoreItems();
   await browser.waitFor((await browser.openTab()).client.send('a/last=1'));
   expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/last=1']);
+});
+
+test('a browser crash that undoes localStorage does not undo object_deleted', async () => {
+  const tab = await openStaleTab();
+  await leaveUnsavedWrite();
+  const restoreItems = browser.storage.snapshotLocalStorage();
+  await reportDeletion(tab);
+
+  tab.crash();
+  browser.storage.clearLocalStorage();
+  restoreItems();
+
+  const { client } = await browser.openTab();
+  expect([client.pendingWriteCount, describeHeldWrites(client)]).toEqual([0, []]);
 });
 
 test('discards saved writes although the quota has no room for a tombstone', async () => {

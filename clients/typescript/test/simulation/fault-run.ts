@@ -54,7 +54,9 @@ class FaultRun {
   #reportedEpoch = -1;
   /** The same, if localStorage had room to pass it to the other tabs. */
   #erasedEpoch = -1;
-  /** Undoes the removals from localStorage since the last unload. */
+  /** The same, if a browser crash cannot undo it. */
+  #durablyErasedEpoch = -1;
+  /** Undoes the removals and overwrites in localStorage since the last unload. */
   #restoreItems: (() => void) | undefined;
   /** The tabs that have had each payload, in order. All but the last may have lost their lease. */
   readonly #holders = new Map<string, Set<Tab>>();
@@ -219,6 +221,11 @@ class FaultRun {
     if (this.#draw([true, false])) {
       tab.dispatchEvent('pagehide');
       this.#crashTab(tab);
+    } else if (this.#browser.storage.fault === 'none') {
+      const erasedEpoch = this.#erasedEpoch;
+      void this.#flushStore(tab).then((isSaved) => {
+        this.#durablyErasedEpoch = isSaved ? erasedEpoch : this.#durablyErasedEpoch;
+      });
     }
   }
 
@@ -299,7 +306,13 @@ class FaultRun {
     await this.#browser.advanceTime(this.#draw([0, 0, 20]));
     if (this.#draw([true, false])) {
       this.#crashTab(tab);
-      this.#restoreItems = this.#browser.storage.snapshotLocalStorage();
+      const restoreItems = this.#browser.storage.snapshotLocalStorage();
+      const erasedEpoch = this.#erasedEpoch;
+      this.#restoreItems = () => {
+        restoreItems();
+        const survivingEpoch = Math.max(erasedEpoch, this.#durablyErasedEpoch);
+        this.#erasedEpoch = Math.min(this.#erasedEpoch, survivingEpoch);
+      };
     } else {
       tab.dispatchEvent('pageshow');
     }
@@ -333,14 +346,16 @@ class FaultRun {
     );
   }
 
-  async #flushStore(tab: Tab, discardedPayloads: string[] = []): Promise<void> {
+  async #flushStore(tab: Tab, discardedPayloads: string[] = []): Promise<boolean> {
     const deletionCount = this.#deletionCount;
     const payloads = tab.client.status === 'closed' ? [] : listPayloads(tab);
     const isSaved = await tab.store.flush();
     if (isSaved && deletionCount === this.#deletionCount && this.#runningDeletionCount === 0) {
       discardedPayloads.forEach((payload) => (this.#ledger.getEdit(payload).isDiscardSaved = true));
       payloads.forEach((payload) => (this.#ledger.getEdit(payload).isSaved = true));
+      return true;
     }
+    return false;
   }
 
   #decideHeldWrites(tab: Tab): void {
@@ -353,6 +368,8 @@ class FaultRun {
       );
       if (decision === 'resend') {
         edit.wasResent = true;
+        // A frozen tab offers its copy again if the discard's record was evicted.
+        edit.isDiscardSaved = false;
         edit.unknownResendCount += write.error.outcome === 'unknown' ? 1 : 0;
         this.#watchAnswer(write.payload, client.resendHeldWrites([write])[0]);
       } else if (decision === 'discard') {
@@ -373,6 +390,7 @@ class FaultRun {
     this.#browser.storage.deleteDatabase(this.#draw([true, false]), () => {
       this.#runningDeletionCount--;
       this.#deletionCount++;
+      this.#durablyErasedEpoch = -1;
       const openPayloads = this.#ledger.listOpenPayloads();
       const runningTabs = [...this.#tabs].filter(({ client }) => client.status !== 'closed');
       const inMemory = new Set(

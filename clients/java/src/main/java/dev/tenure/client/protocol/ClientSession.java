@@ -34,13 +34,17 @@ public final class ClientSession {
   /** The code with which a session ends if a token belongs to another principal than the first. */
   public static final String PRINCIPAL_CHANGED = "principal_changed";
 
-  /** After these errors, the user may no longer read what the mirrors hold. */
-  private static final Set<String> REVOCATION_CODES =
+  /** After any other final error, the user may not be allowed to read what the mirrors hold. */
+  private static final Set<ErrorCode> MIRROR_KEEPING_CODES =
       Set.of(
-          ErrorCode.UNAUTHORIZED.getCode(),
-          ErrorCode.FORBIDDEN.getCode(),
-          ErrorCode.OBJECT_DELETED.getCode(),
-          PRINCIPAL_CHANGED);
+          ErrorCode.BAD_REQUEST,
+          ErrorCode.PROTOCOL_ERROR,
+          ErrorCode.TOO_LARGE,
+          ErrorCode.LIMIT_EXCEEDED,
+          ErrorCode.UNKNOWN_TYPE,
+          ErrorCode.HANDLER_FAILED,
+          ErrorCode.HANDLER_TIMEOUT,
+          ErrorCode.CORRUPT_DATA);
 
   /** This many writes are worth a packet, and do not wait for the Window's interval. */
   private static final int FULL_BATCH_WRITE_COUNT = 8;
@@ -200,8 +204,7 @@ public final class ClientSession {
 
   /** Reports a refusal that no retry can fix, in a Close frame or in the HTTP upgrade. */
   public void handleRefusal(HostError error) {
-    // Any code of the application may be a revocation.
-    if (REVOCATION_CODES.contains(error.code()) || ErrorCode.findByCode(error.code()).isEmpty()) {
+    if (MIRROR_KEEPING_CODES.stream().noneMatch(error::hasCode)) {
       mirrors.clear();
     }
     close(error);
