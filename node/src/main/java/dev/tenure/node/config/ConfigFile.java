@@ -86,10 +86,13 @@ final class ConfigFile {
   }
 
   /** Flattens an array to its values, and a table to {@code dotted.key=value}. */
-  private static void collectItems(String key, JsonNode value, List<String> items) {
+  private void collectItems(String key, JsonNode value, List<String> items) {
     if (value.isValueNode()) {
       items.add((key.isEmpty() ? "" : key + "=") + value.asString());
     } else if (value.isArray()) {
+      if (!key.isEmpty()) {
+        throw createError("entry '%s' takes one string, not an array".formatted(key));
+      }
       value.forEach(element -> collectItems(key, element, items));
     } else {
       value.forEachEntry(

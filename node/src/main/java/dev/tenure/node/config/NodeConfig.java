@@ -202,10 +202,12 @@ public final class NodeConfig {
     Map<String, String> settings = KeyValue.toMap(options.settings);
     settings.put("tenure.allow-anonymous", String.valueOf(options.allowsAnonymous));
     Map<String, String> secrets = KeyValue.toMap(options.secrets);
-    KeyValue.toMap(options.secretFiles)
-        .forEach(
-            (key, file) ->
-                secrets.put(key, SecretFiles.read("--secret-file " + key, Path.of(file))));
+    Map<String, String> secretFiles = KeyValue.toMap(options.secretFiles);
+    if (OptionSources.hasPrecedence(options.command, "--secret", "--secret-file")) {
+      secretFiles.keySet().removeAll(secrets.keySet());
+    }
+    secretFiles.forEach(
+        (key, file) -> secrets.put(key, SecretFiles.read("--secret-file " + key, Path.of(file))));
     return new HostEnvironment(settings, secrets);
   }
 

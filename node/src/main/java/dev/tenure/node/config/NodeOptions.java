@@ -14,7 +14,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.event.Level;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /**
  * The one definition of a node's options, variables and file keys; see {@link OptionSources}.
@@ -23,6 +25,8 @@ import picocli.CommandLine.Option;
  */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields that are required or have a default.
 public final class NodeOptions {
+  @Spec CommandSpec command;
+
   public enum LogFormat {
     TEXT,
     JSON

@@ -65,6 +65,20 @@ public final class OptionSources implements IDefaultValueProvider {
         : Optional.empty();
   }
 
+  /** Whether the source of {@code optionName} overrides that of {@code otherName}. */
+  static boolean hasPrecedence(CommandSpec command, String optionName, String otherName) {
+    return getRank(command, optionName) > getRank(command, otherName);
+  }
+
+  private static int getRank(CommandSpec command, String optionName) {
+    CommandLine parser = command.commandLine();
+    if (parser.getParseResult().hasMatchedOption(optionName)) {
+      return 2;
+    }
+    var sources = (OptionSources) parser.getDefaultValueProvider();
+    return sources.environment.containsKey(getVariableName(optionName)) ? 1 : 0;
+  }
+
   @Override
   public @Nullable String defaultValue(ArgSpec argument) {
     if (!(argument instanceof OptionSpec option) || !isConfigurable(option)) {

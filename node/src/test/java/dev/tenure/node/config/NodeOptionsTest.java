@@ -113,6 +113,7 @@ class NodeOptionsTest {
         "lease_duration = '1s' | did you mean 'lease-duration'",
         "colour = 1            | the keys are bucket",
         "zone = [1]            | takes one value",
+        "setting.a = [1, 2]    | 'a' takes one string",
         "zone =                | not valid TOML",
       })
   void refusesAnInvalidFile(String content, String expected) throws IOException {
@@ -155,6 +156,23 @@ class NodeOptionsTest {
 
     assertThatThrownBy(() -> parseOptions("--admin-token-file", file.toString()))
         .hasMessageContainingAll("--admin-token-file", file.toString(), expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TENURE_SECRET, direct", "--secret, direct", "--secret-file, from-file"})
+  void takesASecretFromTheFirstSourceWhicheverOptionSetsIt(String source, String expected)
+      throws IOException {
+    Path file = Files.writeString(directory.resolve("secret"), "from-file");
+    writeConfigFile("secret.KEY = 'direct'\nsecret-file.KEY = '%s'".formatted(file));
+    String entry = "KEY=" + (source.equals("--secret-file") ? file : "direct");
+    String[] arguments = {source, entry};
+    if (source.startsWith("TENURE_")) {
+      variables.put(source, entry);
+      arguments = new String[0];
+    }
+
+    assertThat(parseOptions(arguments).getApplicationEnvironment().getSecret("KEY"))
+        .hasValue(expected);
   }
 
   @Test
