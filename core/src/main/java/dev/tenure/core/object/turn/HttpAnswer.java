@@ -48,6 +48,12 @@ sealed interface HttpAnswer {
     return writer.toByteArray();
   }
 
+  /** Whether {@code request} may be the one that {@code stored} answers. */
+  static boolean isRepeat(StoredOutcome stored, Invocation.Http request) {
+    return StoredResponses.isFullyErased(stored.bytes())
+        || RequestFingerprint.readAndCompare(request, new ByteReader(stored.bytes()));
+  }
+
   /** Repeats the stored answer, or refuses a request that is no repeat of the answered one. */
   static InvocationResult answerRepeat(StoredOutcome stored, Invocation.Http request) {
     if (StoredResponses.isFullyErased(stored.bytes())) {

@@ -12,6 +12,7 @@ import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant (R16): the answer to an idempotency key is in the record of the transaction that
  * gave it. If an earlier transaction of the request had side effects, that one stored an empty
- * marker under the key, so a repeat never starts again, and the answer goes under a second key.
+ * marker under the key, so a repeat never starts again, and the answer goes under a second key. A
+ * third key has the request's fingerprint, in the layout of an answer.
  *
  * @param hasApplied whether an earlier transaction of this request had side effects
  * @param restartCount how often this read has lost its continuation
@@ -45,6 +47,13 @@ public record HttpWork(
 
   /** A header cannot contain a line feed, so no client's key ends with this. */
   private static final String ANSWER_KEY_SUFFIX = "\n";
+
+  private static final String FINGERPRINT_KEY_SUFFIX = "\n?";
+
+  private static final HostError UNANSWERED =
+      HostError.of(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "the first request with this Idempotency-Key started and has no answer");
 
   private static final HostError KEY_EXPIRED =
       HostError.of(
@@ -147,8 +156,8 @@ public record HttpWork(
         && transaction.getDeferredResult() instanceof PendingResult<?> deferred
         && isDeferred(responses[0])) {
       boolean hasSideEffects = hasApplied || transaction.hasSideEffects();
-      if (key != null && hasSideEffects && !hasApplied) {
-        transaction.applyUnchecked(new Operation.IdempotentRequest(key, Bytes.EMPTY));
+      if (hasSideEffects) {
+        createMarkers().forEach(transaction::applyUnchecked);
       }
       transaction.commit();
       if (hasSideEffects && !http.isReadOnly()) {
@@ -258,14 +267,31 @@ public record HttpWork(
     if (stored.bytes().length == 0) {
       stored = state.getIdempotentResponse(principal, key + ANSWER_KEY_SUFFIX);
     }
-    String message = "the first request with this Idempotency-Key started and has no answer";
+    if (stored == null) {
+      StoredOutcome fingerprint =
+          state.getIdempotentResponse(principal, key + FINGERPRINT_KEY_SUFFIX);
+      stored = fingerprint == null || HttpAnswer.isRepeat(fingerprint, http) ? null : fingerprint;
+    }
     exchange.emitOutcome(
         runtime,
         stored == null
-            ? new InvocationResult.Failed(
-                HostError.of(ErrorCode.OUTCOME_UNKNOWN, message), runtime.getPosition())
+            ? new InvocationResult.Failed(UNANSWERED, runtime.getPosition())
             : HttpAnswer.answerRepeat(stored, http));
     return true;
+  }
+
+  /** Returns what the first transaction with side effects stores if it does not answer. */
+  List<Operation> createMarkers() {
+    String key = getKey();
+    if (key == null || hasApplied) {
+      return List.of();
+    }
+    // Earlier releases take any value under the key itself for the answer.
+    var fingerprint =
+        new HttpAnswer.Refused(Refusal.of(HostError.of(ErrorCode.OUTCOME_UNKNOWN, "")));
+    return List.of(
+        new Operation.IdempotentRequest(key, Bytes.EMPTY),
+        new Operation.IdempotentRequest(key + FINGERPRINT_KEY_SUFFIX, fingerprint.encode(http)));
   }
 
   /** Returns the key under which this transaction's answer is stored, if it is. */

@@ -159,12 +159,23 @@ public final class ObjectRuntime {
       }
     }
     requiresDeletion = false;
+    archiveExpiredRequests();
     // An idle object would retain its last writes and output.
     transaction = null;
     runningWork = null;
     output.finishWork();
     if (!output.hasFollowUp()) {
       calls.endItem();
+    }
+  }
+
+  /**
+   * The updates have a record of their own, because other records are recognized by their shape.
+   */
+  private void archiveExpiredRequests() {
+    List<Operation> updates = state.takeArchiveUpdates();
+    if (!updates.isEmpty() && standingRefusal == null && !CopyMarks.hasPartialCopy(state)) {
+      commitOperations(updates.toArray(Operation[]::new));
     }
   }
 

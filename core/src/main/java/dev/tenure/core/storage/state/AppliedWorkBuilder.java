@@ -105,20 +105,24 @@ public final class AppliedWorkBuilder {
       case CLIENTS -> addClient(key, ClientWindow.decode(value).getLastNumber());
       case REQUESTS ->
           addExpiringEntry(ExpiredRequests.computeFingerprint(key), HostTable.NO_BYTES);
-      case EXPIRED_REQUESTS -> {
-        for (var reader = new ByteReader(value); reader.hasRemaining(); ) {
-          addExpiringEntry(reader.readLong(), HostTable.NO_BYTES);
-        }
-      }
+      case EXPIRED_REQUESTS -> addFingerprints(value);
       case SYSTEM -> {
         String systemKey = Keys.decode(key, 1);
         if (systemKey.startsWith(inboxPrefix)) {
           addEntry(
               new AppliedWork.Entry(
                   ExpiredRequests.computeFingerprint(key), nowMillis, false, value));
+        } else if (systemKey.startsWith(ExpiredRequestArchive.KEY_PREFIX)) {
+          addFingerprints(value);
         }
       }
       case EXPIRY_INDEX, ALARM_TIMES, ALARMS, OUTBOX, OUTBOX_COUNTER -> {}
+    }
+  }
+
+  private void addFingerprints(byte[] fingerprints) {
+    for (var reader = new ByteReader(fingerprints); reader.hasRemaining(); ) {
+      addExpiringEntry(reader.readLong(), HostTable.NO_BYTES);
     }
   }
 

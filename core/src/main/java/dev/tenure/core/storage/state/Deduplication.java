@@ -5,6 +5,9 @@ import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.Limits;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +37,9 @@ public final class Deduplication {
 
   /** A lower bound of the periods in the expiry index. */
   private long oldestPeriod;
+
+  /** Those of {@link ExpiredRequests} since the last {@link #takeArchiveUpdates}. */
+  private @Nullable BitSet changedPartitions;
 
   private @Nullable String cachedPrincipal;
   private @Nullable String cachedClientId;
@@ -109,10 +115,24 @@ public final class Deduplication {
         byte[] key = Arrays.copyOfRange(indexKey, HostTable.NUMBER_END, indexKey.length);
         tree.remove(key);
         if (key[0] == HostTable.REQUESTS.getTag()) {
-          ExpiredRequests.add(tree, key, position);
+          if (changedPartitions == null) {
+            changedPartitions = new BitSet();
+          }
+          changedPartitions.set(Byte.toUnsignedInt(ExpiredRequests.add(tree, key, position)));
         }
       }
     }
+  }
+
+  List<Operation> takeArchiveUpdates() {
+    BitSet partitions = changedPartitions;
+    changedPartitions = null;
+    return partitions == null
+        ? List.of()
+        : partitions.stream()
+            .<Operation>mapToObj(index -> ExpiredRequestArchive.createUpdate(tree, (byte) index))
+            .filter(Objects::nonNull)
+            .toList();
   }
 
   private void addToIndex(long period, byte[] key, Position position) {

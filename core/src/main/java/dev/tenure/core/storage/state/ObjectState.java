@@ -16,6 +16,7 @@ import dev.tenure.core.storage.state.Operation.SystemDelete;
 import dev.tenure.core.storage.state.Operation.SystemPut;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.MalformedDataException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +78,11 @@ public final class ObjectState extends StateView {
     values.startUndoLog();
     hostTables.startUndoLog();
     return new Transaction(this, next, principal);
+  }
+
+  /** Returns what the owner has to log, so that no recently expired idempotency key is lost. */
+  public List<Operation> takeArchiveUpdates() {
+    return deduplication.takeArchiveUpdates();
   }
 
   /** Ends the open transaction: with the header that it commits, or with null to roll it back. */
