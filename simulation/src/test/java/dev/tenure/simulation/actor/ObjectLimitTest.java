@@ -4,6 +4,7 @@ import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static dev.tenure.simulation.actor.ObjectFleet.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.api.Request;
@@ -44,6 +45,20 @@ class ObjectLimitTest {
         .isInstanceOf(InvocationResult.Answered.class);
     socket.write(new ClientFrame.Send(2, 1, toBytes("refuse")));
     assertThat(socket.waitForAnswer(2)).isInstanceOf(ServerFrame.Reject.class);
+  }
+
+  @Test
+  void admitsClientsAfterAnyNumberOfSenders() {
+    ObjectFleet fleet = startSmallFleet();
+    for (int index = 0; index < 400; index++) {
+      fleet.post(new ObjectId("test", index + "x".repeat(200)), "send first append count x");
+    }
+    fleet.runFor(Duration.ofSeconds(5));
+
+    assertThat(fleet.post(FIRST, "alarm a 100000;get").body())
+        .isEqualTo("count=" + "x".repeat(400));
+    assertThat(fleet.connect(FIRST, "client").send("put a 1"))
+        .isInstanceOf(ServerFrame.Confirm.class);
   }
 
   @Test

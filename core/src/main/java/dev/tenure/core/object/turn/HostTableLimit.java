@@ -1,5 +1,6 @@
 package dev.tenure.core.object.turn;
 
+import dev.tenure.core.object.model.SystemKeys;
 import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.HostTableSizes;
 import dev.tenure.core.storage.state.StateView;
@@ -40,6 +41,11 @@ final class HostTableLimit {
   private @Nullable Map<String, Boolean> decisions;
   private long decisionBytes;
   private long decisionMillis;
+
+  /** The size of the senders' entries, and that of all tables when it was measured. */
+  private long inboxBytes;
+
+  private long measuredTableBytes;
 
   /** Negative until it is computed, which may cost a scan. */
   private long excessEndMillis = -1;
@@ -99,7 +105,7 @@ final class HostTableLimit {
 
   /** Whether the tables exceed the object's limit, whatever memory the node has. */
   boolean isExceeded() {
-    return getTableBytes() > limitBytes;
+    return getExcessBytes() > 0;
   }
 
   /** Whether there is room for a new alarm or outbox entry. */
@@ -112,7 +118,7 @@ final class HostTableLimit {
 
   /** Returns what is left of the reserve, or {@link Long#MAX_VALUE} within the limit. */
   private long getRoomBytes() {
-    long excessBytes = getTableBytes() - limitBytes;
+    long excessBytes = getExcessBytes();
     return excessBytes <= 0 ? Long.MAX_VALUE : limitBytes / RESERVE_DIVISOR - excessBytes;
   }
 
@@ -129,6 +135,17 @@ final class HostTableLimit {
       decisionMillis = nowMillis;
     }
     return decisions.computeIfAbsent(name, _ -> measureBytes.applyAsLong(roomBytes) < roomBytes);
+  }
+
+  /** The senders' entries never expire, so they would use up the limit for good. */
+  private long getExcessBytes() {
+    long tableBytes = getTableBytes();
+    if (tableBytes - inboxBytes > limitBytes
+        && Math.abs(tableBytes - measuredTableBytes) > limitBytes / CHANGE_DIVISOR) {
+      measuredTableBytes = tableBytes;
+      inboxBytes = HostTableSizes.measureSystemEntries(state.get(), SystemKeys.INBOX_PREFIX);
+    }
+    return tableBytes - inboxBytes - limitBytes;
   }
 
   private long getTableBytes() {

@@ -13,16 +13,31 @@ public final class HostTableSizes {
     long byteCount = 0;
     for (HostTable table : new HostTable[] {HostTable.CLIENTS, HostTable.REQUESTS}) {
       byte[] startKey = table.createKey(principal, "");
-      byte[] endKey = Arrays.copyOf(startKey, startKey.length + 1);
-      // No encoded key contains this byte.
-      endKey[startKey.length] = (byte) 0xff;
-      var scanner = new TreeScanner(state.hostTables, startKey, endKey, false);
+      var scanner = new TreeScanner(state.hostTables, startKey, getPrefixEnd(startKey), false);
       while (byteCount < maxBytes && scanner.advance()) {
         // The expiry index holds the key again.
         byteCount += scanner.getEntrySize() + scanner.getKey().length;
       }
     }
     return byteCount;
+  }
+
+  /** Returns the size of the system entries whose keys start with {@code prefix}. */
+  public static long measureSystemEntries(StateView state, String prefix) {
+    byte[] startKey = HostTable.SYSTEM.createKey(prefix);
+    var scanner = new TreeScanner(state.hostTables, startKey, getPrefixEnd(startKey), false);
+    long byteCount = 0;
+    while (scanner.advance()) {
+      byteCount += scanner.getEntrySize();
+    }
+    return byteCount;
+  }
+
+  private static byte[] getPrefixEnd(byte[] prefix) {
+    byte[] endKey = Arrays.copyOf(prefix, prefix.length + 1);
+    // No encoded key contains this byte.
+    endKey[prefix.length] = (byte) 0xff;
+    return endKey;
   }
 
   /** Returns the size of the alarms and the outbox, or at least {@code maxBytes}. */
