@@ -39,3 +39,7 @@ Nodes do not refuse the mark, because it stays after a deliberate switch to the 
 
 It raises only `TenureUnverifiedPosition`, which says what is known. A MAC on positions was rejected: an HTTP client may present a bare position, a client that
 invents one would do so too, and after an undetectable rollback that report is the only evidence of a loss. Dropping it breaks P4, and keeping it is today's behavior.
+
+No design can do better for this case. The interface fixes `Tenure-Last-Position` as `EPOCH.SEQUENCE`, and requires 409 `history_diverged` for a write that the history lacks.
+Take a run in which the object confirms that position and the bucket and all disks then roll back, and one in which the position is invented. The request and all stored bytes
+are equal in both, so the answer and the report are too. A MAC could only mark some real losses as proven; whoever invents a position omits it.

@@ -3,25 +3,39 @@ package dev.tenure.core.session;
 import dev.tenure.api.Position;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a gateway keeps, so that the next owner can resume its socket.
  *
  * @param connectionId the id by which the application knows the connection
  * @param position the owner's epoch, and the sequence of its last write, when it saved the state
+ * @param openOrder null in a log, and from an owner of an earlier release, which ignores it
  */
-public record SavedConnection(long connectionId, Position position, ConnectionState state) {
+public record SavedConnection(
+    long connectionId, Position position, ConnectionState state, @Nullable OpenOrder openOrder) {
+  public SavedConnection(long connectionId, Position position, ConnectionState state) {
+    this(connectionId, position, state, null);
+  }
+
   public byte[] encode() {
-    return new ByteWriter()
-        .writeVarint(connectionId)
-        .writePosition(position)
-        .writeBytes(state.encode())
-        .toByteArray();
+    ByteWriter writer =
+        new ByteWriter()
+            .writeVarint(connectionId)
+            .writePosition(position)
+            .writeBytes(state.encode());
+    if (openOrder != null) {
+      writer.writeVarint(openOrder.epoch()).writeVarint(openOrder.number());
+    }
+    return writer.toByteArray();
   }
 
   public static SavedConnection decode(byte[] encoded) {
     var reader = new ByteReader(encoded);
     return new SavedConnection(
-        reader.readVarint(), reader.readPosition(), ConnectionState.decode(reader.readBytes()));
+        reader.readVarint(),
+        reader.readPosition(),
+        ConnectionState.decode(reader.readBytes()),
+        reader.hasRemaining() ? new OpenOrder(reader.readVarint(), reader.readVarint()) : null);
   }
 }

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * client's positions are checked (R15) are held, so that none of a diverged client runs.
  *
  * <p>Thread: the object's shard. Turns read the attachment, the principal and {@link #isEnded}, and
- * set the connection id and {@code lastNumberAtOpen}.
+ * set the connection id, its order and {@code lastNumberAtOpen}.
  */
 public final class Session implements SessionInput {
   public static final HostError REPLACED =
@@ -59,6 +59,7 @@ public final class Session implements SessionInput {
 
   private volatile Principal principal;
   private volatile long connectionId;
+  private volatile @Nullable OpenOrder openOrder;
   private volatile long lastNumberAtOpen;
   private @Nullable LongConsumer activationCallback;
   private @Nullable Runnable endListener;
@@ -250,7 +251,8 @@ public final class Session implements SessionInput {
   public void saveState(Position position) {
     if (isAccepted && !isPlain()) {
       writer.sendEvent(
-          new SessionEvent.StateSaved(new SavedConnection(connectionId, position, state).encode()));
+          new SessionEvent.StateSaved(
+              new SavedConnection(connectionId, position, state, openOrder).encode()));
     }
   }
 
@@ -341,9 +343,18 @@ public final class Session implements SessionInput {
     return connectionId;
   }
 
-  /** Precedes {@link #accept}. */
-  public void setConnectionId(long connectionId) {
+  public OpenOrder getOpenOrder() {
+    return Objects.requireNonNull(openOrder, "the session has no connection");
+  }
+
+  /**
+   * Precedes {@link #accept}. Without {@code order}, the connection is the last of {@code epoch}.
+   */
+  public void setConnection(long connectionId, @Nullable OpenOrder order, long epoch) {
     this.connectionId = connectionId;
+    if (openOrder == null) {
+      openOrder = order != null ? order : new OpenOrder(epoch, table.openCount.incrementAndGet());
+    }
   }
 
   /** Returns the client's last applied Send as of this socket's open, or 0. */

@@ -14,6 +14,7 @@ import dev.tenure.wire.ServerFrame;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,9 +31,16 @@ public final class SessionTable {
 
   private static final int MAX_CONNECTION_COUNT = 32_768;
 
+  /** A larger roster is sent at its reader's pace, because it would count as a backlog. */
+  private static final int MAX_UNPACED_BYTES = 1 << 20;
+
   final SessionContext context;
 
   final ObjectId objectId;
+
+  /** Thread: the turns. */
+  final AtomicLong openCount = new AtomicLong();
+
   private final SessionHandler handler;
   private final Subscriptions subscriptions;
   private final FeedPublisher publisher;
@@ -149,9 +157,15 @@ public final class SessionTable {
     publisher.addReader(session.relay, session.writer::sendEvent);
     if (roster != null && !session.isPlain()) {
       boolean isShared = publisher.getReaderCount() >= context.limits().crowdSize();
-      roster
-          .encodePages()
-          .forEach(page -> session.writer.sendEvent(new SessionEvent.Frame(page, isShared)));
+      List<SessionEvent.Frame> pages =
+          roster.encodePages().stream()
+              .map(page -> new SessionEvent.Frame(page, isShared))
+              .toList();
+      if (pages.stream().mapToLong(page -> page.frame().getLength()).sum() > MAX_UNPACED_BYTES) {
+        session.writer.addTransfer(new RosterTransfer(pages));
+      } else {
+        pages.forEach(session.writer::sendEvent);
+      }
     }
   }
 

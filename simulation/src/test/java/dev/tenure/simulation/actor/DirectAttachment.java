@@ -26,10 +26,14 @@ final class DirectAttachment implements Relay {
 
   /** Waits until the owner has accepted or refused. {@code resumedState} may be null. */
   DirectAttachment(ObjectFleet fleet, String clientId, byte[] resumedState) {
+    this(fleet, CONNECTION_ID, clientId, resumedState);
+  }
+
+  DirectAttachment(ObjectFleet fleet, long connectionId, String clientId, byte[] resumedState) {
     owner = fleet.findOwner(FIRST);
     var hello = new ClientFrame.Hello(clientId, "", Position.START, 0, 0, List.of());
     var attachment =
-        new SessionAttachment(CONNECTION_ID, Principal.named("user"), "", "", hello, resumedState);
+        new SessionAttachment(connectionId, Principal.named("user"), "", "", hello, resumedState);
     owner.getLoop(FIRST).runTask(() -> attachSession(attachment));
     fleet.waitUntil("the attachment is answered", () -> savedState != null || hasFailed);
   }

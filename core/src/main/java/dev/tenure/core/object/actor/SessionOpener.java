@@ -17,7 +17,6 @@ import dev.tenure.wire.MalformedDataException;
 import dev.tenure.wire.Outcome;
 import dev.tenure.wire.ServerFrame;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -39,7 +38,6 @@ final class SessionOpener {
   private final Actor actor;
   private final Session session;
   private final OpenWork work;
-  private final List<ClientFrame.Mirror> validMirrors = new ArrayList<>();
 
   private SessionOpener(Actor actor, Session session, OpenWork work) {
     this.actor = actor;
@@ -156,7 +154,7 @@ final class SessionOpener {
                 HostError.of(ErrorCode.OBJECT_DELETED, actor.getOwned().getId() + " was deleted");
             actor.submitOutput(_ -> session.fail(error));
           } else if (surviving.equals(hello.lastPosition())) {
-            checkMirrors(hello.mirrors(), 0);
+            checkMirrors(hello.mirrors());
           } else {
             actor.handleDivergence(
                 hello.lastPosition(), surviving, _ -> session.endAsDiverged(surviving));
@@ -170,22 +168,13 @@ final class SessionOpener {
     return saved != null && saved.position().epoch() <= actor.getOwned().getClaim().baseEpoch();
   }
 
-  private void checkMirrors(List<ClientFrame.Mirror> mirrors, int index) {
-    if (index == mirrors.size()) {
-      session.open(() -> actor.offer(work), validMirrors);
-      return;
-    }
-    ClientFrame.Mirror mirror = mirrors.get(index);
-    findSurvivingPosition(
-        actor,
-        session,
-        mirror.position(),
-        surviving -> {
-          if (surviving.equals(mirror.position())) {
-            validMirrors.add(mirror);
-          }
-          checkMirrors(mirrors, index + 1);
-        });
+  /** A mirror that only the bucket could check gets the state, so that no outage delays it. */
+  private void checkMirrors(List<ClientFrame.Mirror> mirrors) {
+    session.open(
+        () -> actor.offer(work),
+        mirrors.stream()
+            .filter(mirror -> actor.getOwned().isRecentPosition(mirror.position()))
+            .toList());
   }
 
   private static void findSurvivingPosition(

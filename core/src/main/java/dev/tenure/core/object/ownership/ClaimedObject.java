@@ -249,6 +249,11 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
   }
 
   @Override
+  public boolean isRecentPosition(Position position) {
+    return position.sequence() == 0 || getHistory().isKnownToContain(position);
+  }
+
+  @Override
   public void selectLostWrites(
       List<WriteRecord> salvaged, Consumer<HistoryResult<LostWrites>> callback) {
     reader.selectLostWrites(salvaged, callback);

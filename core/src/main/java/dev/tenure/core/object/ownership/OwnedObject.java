@@ -101,6 +101,9 @@ public interface OwnedObject {
    */
   void findSurvivingPosition(Position position, Consumer<HistoryResult<Position>> callback);
 
+  /** Whether {@code position} is in the history, as far as that is known without the bucket. */
+  boolean isRecentPosition(Position position);
+
   /** Finds the {@code salvaged} writes that the history lacks. */
   void selectLostWrites(List<WriteRecord> salvaged, Consumer<HistoryResult<LostWrites>> callback);
 

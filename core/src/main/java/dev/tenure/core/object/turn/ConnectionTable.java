@@ -1,9 +1,11 @@
 package dev.tenure.core.object.turn;
 
 import dev.tenure.core.session.Session;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +23,8 @@ final class ConnectionTable {
     }
   }
 
-  private final Map<Session, HostedConnection> bySession = new LinkedHashMap<>();
+  private final SequencedMap<Session, HostedConnection> bySession = new LinkedHashMap<>();
+  private boolean isSorted = true;
   private @Nullable Map<ClientKey, HostedConnection> byClient;
 
   void add(HostedConnection connection) {
@@ -37,6 +40,9 @@ final class ConnectionTable {
                 .formatted(other.getId(), connection.getId()));
       }
     }
+    isSorted &=
+        bySession.isEmpty()
+            || bySession.lastEntry().getKey().getOpenOrder().compareTo(session.getOpenOrder()) <= 0;
     bySession.put(session, connection);
   }
 
@@ -61,8 +67,16 @@ final class ConnectionTable {
     return connection == null ? null : connection.getAdmission();
   }
 
-  /** Omits the connections that wait for their admission. */
+  /** Returns the oldest first, and omits the connections that wait for their admission. */
   Stream<HostedConnection> stream() {
+    if (!isSorted) {
+      // Connections resume and move in any order.
+      isSorted = true;
+      bySession.entrySet().stream()
+          .sorted(Map.Entry.comparingByKey(Comparator.comparing(Session::getOpenOrder)))
+          .toList()
+          .forEach(entry -> bySession.putLast(entry.getKey(), entry.getValue()));
+    }
     return bySession.values().stream().filter(connection -> !connection.isPending());
   }
 }

@@ -34,8 +34,6 @@ public record OpenWork(
     long movedConnectionId,
     long resendAgeMillis)
     implements Work {
-  private static final long RETRY_AFTER_MILLIS = 100;
-
   @Override
   public ShortagePolicy getShortagePolicy() {
     return ShortagePolicy.FAIL;
@@ -80,13 +78,7 @@ public record OpenWork(
   @Override
   public void refuse(ObjectRuntime runtime, Refusal refusal) {
     boolean mayHaveApplied = savedState != null || resendAgeMillis > 0;
-    HostError cause = (mayHaveApplied ? refusal.withUnknownOutcome() : refusal).error();
-    // A Close has no status, so the delay is what tells a client that the refusal is temporary.
-    boolean isTemporary = refusal.status() == 429 || refusal.status() == 503;
-    HostError error =
-        isTemporary && !cause.isRetryable()
-            ? cause.withRetryAfterMillis(RETRY_AFTER_MILLIS)
-            : cause;
+    HostError error = (mayHaveApplied ? refusal.withUnknownOutcome() : refusal).forClose().error();
     runtime.emit(_ -> session.fail(error));
   }
 
@@ -134,7 +126,12 @@ public record OpenWork(
   }
 
   private void openConnection(ObjectRuntime runtime, @Nullable SavedConnection saved) {
-    session.setConnectionId(saved == null ? session.getId() : saved.connectionId());
+    if (saved == null) {
+      session.setConnection(session.getId(), null, runtime.getEpoch());
+    } else {
+      session.setConnection(
+          saved.connectionId(), savedState == null ? null : savedState.openOrder(), 0);
+    }
     var connection = new HostedConnection(runtime, session, ConnectionState.INITIAL);
     runtime.getConnections().add(connection);
     runtime.getOutput().countConnectionEvent();
@@ -219,7 +216,7 @@ public record OpenWork(
   /** Runs no handler: the application keeps its {@code Connection}. */
   private void moveConnection(ObjectRuntime runtime, HostedConnection connection) {
     Session retired = connection.getSession();
-    session.setConnectionId(connection.getId());
+    session.setConnection(connection.getId(), retired.getOpenOrder(), 0);
     HandlerTransaction transaction = runtime.begin(session.getPrincipal(), true);
     runtime.getConnections().remove(retired);
     connection.moveTo(session, transaction);

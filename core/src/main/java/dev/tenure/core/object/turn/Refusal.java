@@ -53,4 +53,11 @@ public record Refusal(int status, HostError error, boolean isDeliberate) {
   Refusal withUnknownOutcome() {
     return new Refusal(status, error.withOutcome(Outcome.UNKNOWN), isDeliberate);
   }
+
+  /** A Close has no status, so a delay is what tells its client that the refusal is temporary. */
+  Refusal forClose() {
+    return (status == 429 || status == 503) && !error.isRetryable()
+        ? new Refusal(status, error.withRetryAfterMillis(100), isDeliberate)
+        : this;
+  }
 }

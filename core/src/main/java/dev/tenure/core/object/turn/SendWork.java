@@ -64,7 +64,7 @@ public record SendWork(Session session, ClientFrame.Send send) implements Work {
 
   @Override
   public void refuse(ObjectRuntime runtime, Refusal refusal) {
-    SocketWork.failConnection(runtime, session, refusal.withUnknownOutcome());
+    SocketWork.failConnection(runtime, session, refusal.withUnknownOutcome().forClose());
   }
 
   @Override

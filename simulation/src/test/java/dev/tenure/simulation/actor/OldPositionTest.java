@@ -1,0 +1,60 @@
+package dev.tenure.simulation.actor;
+
+import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.api.Position;
+import dev.tenure.core.object.model.ActorConfig;
+import dev.tenure.core.object.model.ObjectDefinition;
+import dev.tenure.core.object.ownership.ActivationConfig;
+import dev.tenure.core.storage.history.HistoryConfig;
+import dev.tenure.testing.ExpectedFailure;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ServerFrame;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** In a bucket outage, a client presents a position that is older than the epoch table. */
+class OldPositionTest {
+  private final ObjectFleet fleet =
+      new ObjectFleet(
+          1,
+          ActivationConfig.create(Duration.ofSeconds(1), null, 1 << 30, 1 << 30),
+          ActorConfig.createDefault(),
+          ObjectDefinition.of("test", ScriptedObject::new));
+  private Position oldPosition;
+  private Position lastPosition;
+
+  @BeforeEach
+  void startOutageAfterManyActivations() {
+    oldPosition = fleet.post(FIRST, "put a 1").position();
+    for (int count = 0; count <= HistoryConfig.createDefault().maxEpochCount(); count++) {
+      fleet.waitUntil("the object is released", () -> fleet.readHead(FIRST).owner() == null);
+      lastPosition = fleet.post(FIRST, "fill a 1000").position();
+    }
+    // An open socket keeps the object resident.
+    fleet.connect(FIRST, "other").waitFor(ServerFrame.Welcome.class);
+    fleet.setUnavailablePrefix("");
+  }
+
+  @Test
+  void admitsAClientWithAnOldMirror() {
+    checkIsAdmitted(lastPosition, List.of(new ClientFrame.Mirror("a", oldPosition)));
+  }
+
+  @Test
+  @ExpectedFailure(message = "the client's Welcomes")
+  void admitsAClientWithAnOldLastPosition() {
+    checkIsAdmitted(oldPosition, List.of());
+  }
+
+  private void checkIsAdmitted(Position position, List<ClientFrame.Mirror> mirrors) {
+    var hello = new ClientFrame.Hello("client", "", position, 0, 0, mirrors);
+    var socket = new TestSocket(fleet, fleet.findOwner(FIRST), FIRST, hello);
+    fleet.runFor(Duration.ofSeconds(5));
+
+    assertThat(socket.getFrames(ServerFrame.Welcome.class)).as("the client's Welcomes").hasSize(1);
+  }
+}
