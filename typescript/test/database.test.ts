@@ -75,7 +75,8 @@ function createEarlierFile(sql: string): NodeCopy {
   return copy;
 }
 
-test('deep recursion fails between statements, and keeps the earlier ones', () => {
+test('after one interruption, deep recursion fails between statements', () => {
+  expect(() => createNotes().interruptStatement()).toThrow('interrupted');
   const notes = createNotes();
   // Parsing it makes SQLite's frames the deepest.
   const nestedJson = '['.repeat(100) + ']'.repeat(100);

@@ -1,5 +1,16 @@
-/** V8 needs 40 KiB to compile a function at its first call, and an argument takes 8 bytes. */
-const PADDING_ARGUMENTS = Array<number>((64 << 10) / 8).fill(0);
+const ARGUMENT_BYTES = 8;
+
+function createPadding(byteCount: number): readonly number[] {
+  return Array<number>(byteCount / ARGUMENT_BYTES).fill(0);
+}
+
+/** A check takes about a microsecond for 8 KiB. */
+const PADDINGS = {
+  /** Enough for a usual operation. The caller must survive an overflow in an unusual one. */
+  usual: createPadding(8 << 10),
+  /** Also covers the 40 KiB that V8 needs to compile a function at its first call. */
+  full: createPadding(64 << 10),
+};
 
 function ignoreArguments(): void {
   // Only the stack space of the call matters.
@@ -9,6 +20,6 @@ function ignoreArguments(): void {
  * Throws V8's `RangeError` unless the stack has room for a storage operation. An application's deep
  * recursion then fails before the operation, instead of between two of its steps.
  */
-export function checkStackSpace(): void {
-  Reflect.apply(ignoreArguments, undefined, PADDING_ARGUMENTS);
+export function checkStackSpace(reserve: keyof typeof PADDINGS = 'full'): void {
+  Reflect.apply(ignoreArguments, undefined, PADDINGS[reserve]);
 }

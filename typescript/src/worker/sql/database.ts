@@ -58,7 +58,8 @@ export class Database {
     hasOtherWrites = false,
   ): QueryResult {
     const bindings = values.map(convertBinding);
-    checkStackSpace();
+    // An overflow also costs other objects their transactions, so a client must not repeat it.
+    checkStackSpace(getEpoch() === 0 ? 'usual' : 'full');
     try {
       return this.#useConnection((connection) =>
         this.#runStatements(connection, sql, bindings, savepointDepth, hasOtherWrites),

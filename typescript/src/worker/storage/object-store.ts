@@ -74,6 +74,8 @@ export class ObjectStore {
   readonly #maxStateBytes: number;
   /** Counted on demand. */
   #storedPageCount: number | undefined;
+  /** Stays above zero if a stack overflow interrupts a write. */
+  #unappliedWriteCount = 0;
   #isClosed = false;
 
   constructor(
@@ -133,8 +135,10 @@ export class ObjectStore {
       logged.length + (oldLength === undefined ? Buffer.byteLength(key) : -oldLength),
     );
     this.addWrite([suffix ? 'append' : 'put', key, logged], Buffer.byteLength(key) + logged.length);
+    this.#unappliedWriteCount++;
     this.#rememberEntry(key);
     this.#entries.set(key, value);
+    this.#unappliedWriteCount--;
   }
 
   delete(key: string): boolean {
@@ -142,13 +146,16 @@ export class ObjectStore {
       return false;
     }
     this.addWrite(['delete', key], Buffer.byteLength(key));
+    this.#unappliedWriteCount++;
     this.#rememberEntry(key);
     this.#entries.delete(key);
+    this.#unappliedWriteCount--;
     return true;
   }
 
   /** Deletes the keys and the database. */
   deleteAll(): void {
+    checkStackSpace();
     if (this.#savepoints.some(({ isHandler }) => !isHandler)) {
       throw new Error('Cannot call deleteAll() within a transaction');
     }
@@ -172,6 +179,7 @@ export class ObjectStore {
   }
 
   setAlarm(timeMillis: number | undefined): void {
+    checkStackSpace();
     const [oldMillis, wasRunning] = [this.#alarmMillis, this.#isAlarmRunning];
     if (timeMillis !== undefined || oldMillis !== undefined) {
       this.addWrite(timeMillis === undefined ? ['deleteAlarm'] : ['setAlarm', timeMillis], 0);
@@ -223,7 +231,7 @@ export class ObjectStore {
 
   /** Adds a write whose key and value have `payloadBytes`, and whose local effect the caller applies. */
   addWrite(operation: Operation, payloadBytes: number): void {
-    checkStackSpace();
+    checkStackSpace('usual');
     this.#owner.prepareWrite();
     const byteCount = this.#byteCount + payloadBytes + OPERATION_OVERHEAD_BYTES;
     if (byteCount > MAX_TRANSACTION_BYTES) {
@@ -302,6 +310,9 @@ export class ObjectStore {
 
   /** Ends the transaction, which has no savepoint. After an exception, the store is unusable. */
   takeOperations(): Operation[] {
+    if (this.#unappliedWriteCount > 0) {
+      throw new Error('an exception has interrupted a write to storage');
+    }
     this.#database?.commit();
     let operations = this.#operations;
     if (this.#pageOperations.length > 0) {
