@@ -152,8 +152,8 @@ public final class HandlerContext implements ObjectContext {
     Operation.SetAlarm alarm = runtime.getHandlerState().getAlarm(name);
     if (alarm != null
         && alarm.timeMillis() <= runtime.getOutput().getTimeMillis()
-        && runtime.getRunningWork() instanceof ScriptCommitWork commit
-        && (commit.cause() == null || commit.cause() instanceof ScriptAlarmWork)
+        && runtime.getRunningWork() instanceof Work work
+        && work.mayContinueAlarm()
         && runtime.getTransaction().getPrincipal().equals(Principal.SYSTEM)) {
       runtime.getTransaction().apply(AlarmRuns.createRunMark(name), 0);
     }

@@ -5,6 +5,7 @@ import dev.tenure.api.ObjectContext;
 import dev.tenure.api.Principal;
 import dev.tenure.api.Restore;
 import dev.tenure.core.object.model.SystemKeys;
+import dev.tenure.core.object.script.ScriptHost;
 import dev.tenure.core.storage.history.CopyMarks;
 import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.history.RestoreNotices;
@@ -114,8 +115,7 @@ final class InstanceHolder {
       runtime.rollBackCopy();
       return null;
     }
-    if (runtime.getDefinition().factory() instanceof ScriptObject.Factory
-        && ScriptAlarmWork.adoptAlarm(runtime)) {
+    if (runtime.getDefinition().factory() instanceof SuspendingFactory && adoptAlarm()) {
       return null;
     }
     int fromVersion =
@@ -133,6 +133,22 @@ final class InstanceHolder {
             HandlerCalls.ON_ACTIVATE, Principal.SYSTEM, false, DurableObject::onActivate);
     isActivated = refusal == null;
     return refusal;
+  }
+
+  /**
+   * Gives a script without an alarm the first one that an import or a Java version has set, and
+   * returns whether it has.
+   */
+  private boolean adoptAlarm() {
+    var alarms = runtime.getState().scanAlarms();
+    if (!alarms.hasNext() || runtime.getState().getAlarm(ScriptHost.ALARM_NAME) != null) {
+      return false;
+    }
+    Operation.SetAlarm first = alarms.next();
+    runtime.commitOperations(
+        new Operation.SetAlarm(ScriptHost.ALARM_NAME, first.timeMillis(), first.payload()),
+        new Operation.DeleteAlarm(first.name()));
+    return true;
   }
 
   private @Nullable Refusal reportRestore(Restore restore) {

@@ -19,22 +19,6 @@ public record ScriptAlarmWork(Operation.@Nullable SetAlarm fired) implements Wor
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ScriptAlarmWork.class);
 
-  /**
-   * Gives a script without an alarm the first one that an import or a Java version has set, and
-   * returns whether it has.
-   */
-  static boolean adoptAlarm(ObjectRuntime runtime) {
-    var alarms = runtime.getState().scanAlarms();
-    if (!alarms.hasNext() || runtime.getState().getAlarm(ScriptHost.ALARM_NAME) != null) {
-      return false;
-    }
-    Operation.SetAlarm first = alarms.next();
-    runtime.commitOperations(
-        new Operation.SetAlarm(ScriptHost.ALARM_NAME, first.timeMillis(), first.payload()),
-        new Operation.DeleteAlarm(first.name()));
-    return true;
-  }
-
   @Override
   public void run(ObjectRuntime runtime) {
     runtime.getOutput().markScheduleChanged();

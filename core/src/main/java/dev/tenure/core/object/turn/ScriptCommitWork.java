@@ -86,6 +86,11 @@ public record ScriptCommitWork(
   }
 
   @Override
+  public boolean mayContinueAlarm() {
+    return cause == null || cause instanceof ScriptAlarmWork;
+  }
+
+  @Override
   public boolean waitsForRestoreReport() {
     return false;
   }

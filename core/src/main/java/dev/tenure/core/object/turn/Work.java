@@ -71,6 +71,11 @@ public interface Work {
     return true;
   }
 
+  /** Whether it may be a transaction of a script's alarm. */
+  default boolean mayContinueAlarm() {
+    return false;
+  }
+
   /** Whether a script's {@code onRestore} has to precede this item. */
   default boolean waitsForRestoreReport() {
     return true;
