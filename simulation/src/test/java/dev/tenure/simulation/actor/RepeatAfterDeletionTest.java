@@ -23,6 +23,7 @@ import dev.tenure.core.storage.state.OperationBatch;
 import dev.tenure.simulation.actor.ObjectFleet.Answer;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketStore;
+import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.ServerFrame;
 import java.time.Duration;
@@ -241,20 +242,46 @@ class RepeatAfterDeletionTest {
   }
 
   @Test
-  void forgetsOnlyTheIdempotencyKeysOfADamagedChunk() {
+  void refusesTheWorkThatADamagedChunkMayHaveApplied() {
     fleet.request(FIRST, "POST", "fill a 100000;put a 1", "in-chunk", null);
     waitUntilReleased();
     fleet.request(FIRST, "POST", "put b 1", "inline", null);
-    waitUntilReleased();
-    BucketStore bucket = fleet.fleet.getBucket();
-    bucket.listKeys(HistoryKeys.BLOB_PREFIX).forEach(bucket::corruptBody);
-
-    assertThat(fleet.executeCommand(FIRST, new ObjectCommand.Delete()))
-        .isInstanceOf(ObjectCommand.Done.class);
+    long sentMillis = fleet.world.getWallMillis();
+    damageAndDelete(".chunk");
 
     checkRefused(fleet.request(FIRST, "POST", "put b 1", "inline", null));
-    fleet.request(FIRST, "POST", "fill a 100000;put a 1", "in-chunk", null);
-    assertThat(fleet.get(FIRST, "get").body()).isEqualTo("a=1");
+    checkRefused(fleet.request(FIRST, "POST", "fill a 100000;put a 1", "in-chunk", null));
+    var hello =
+        new ClientFrame.Hello(
+            "client",
+            "",
+            Position.START,
+            0,
+            fleet.world.getWallMillis() - sentMillis + 120_000,
+            List.of());
+    assertThat(fleet.connect(FIRST, hello).waitFor(ServerFrame.Close.class).error().code())
+        .isEqualTo("deduplication_expired");
+    fleet.connect(FIRST, "other").send("put c 1");
+    assertThat(fleet.get(FIRST, "get").body()).isEqualTo("c=1");
+  }
+
+  @Test
+  void readsTheIdempotencyKeysOfADamagedSnapshotFromTheChunks() {
+    fleet.request(FIRST, "POST", "fill a 2000000", "in-snapshot", null);
+    damageAndDelete(".snapshot");
+
+    checkRefused(fleet.request(FIRST, "POST", "fill a 2000000", "in-snapshot", null));
+    assertThat(fleet.post(FIRST, "put b 1").status()).isEqualTo(200);
+  }
+
+  private void damageAndDelete(String keySuffix) {
+    waitUntilReleased();
+    BucketStore bucket = fleet.fleet.getBucket();
+    bucket.listKeys(HistoryKeys.BLOB_PREFIX).stream()
+        .filter(key -> key.contains(keySuffix))
+        .forEach(bucket::corruptBody);
+    assertThat(fleet.executeCommand(FIRST, new ObjectCommand.Delete()))
+        .isInstanceOf(ObjectCommand.Done.class);
   }
 
   private void checkRepeatAfterDeletion(String script, String idempotencyKey) {

@@ -85,7 +85,8 @@ public record HttpWork(
     Refusal untimely =
         getKey() == null
             ? null
-            : IdempotencyTime.findRefusal(http, runtime.getOutput().getTimeMillis());
+            : IdempotencyTime.findRefusal(
+                http, runtime.getAppliedBeforeDeletion(), runtime.getOutput().getTimeMillis());
     if (untimely != null) {
       refuse(runtime, untimely);
       return;

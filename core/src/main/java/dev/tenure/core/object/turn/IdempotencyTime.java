@@ -1,6 +1,7 @@
 package dev.tenure.core.object.turn;
 
 import dev.tenure.core.session.endpoint.Invocation;
+import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.Deduplication;
 import dev.tenure.wire.ErrorCode;
 import org.jspecify.annotations.Nullable;
@@ -14,13 +15,19 @@ import org.jspecify.annotations.Nullable;
 final class IdempotencyTime {
   private static final long MAX_DIFFERENCE_MILLIS = Deduplication.LIFETIME_MILLIS / 2;
 
+  private static final Refusal POSSIBLY_APPLIED =
+      Refusal.of(
+          ErrorCode.DEDUPLICATION_EXPIRED,
+          "a damaged object of this name was deleted, and may have applied this Idempotency-Key; send a new request with Idempotency-Time");
+
   private IdempotencyTime() {}
 
   /** Returns why {@code request} must not run at {@code nowMillis}, or null if it may. */
-  static @Nullable Refusal findRefusal(Invocation.Http request, long nowMillis) {
+  static @Nullable Refusal findRefusal(
+      Invocation.Http request, AppliedWork beforeDeletion, long nowMillis) {
     String header = request.findHeader("idempotency-time");
     if (header == null) {
-      return null;
+      return beforeDeletion.mayOmitWork(0, nowMillis) ? POSSIBLY_APPLIED : null;
     }
     long firstMillis;
     try {
@@ -32,6 +39,9 @@ final class IdempotencyTime {
     String times = "Idempotency-Time %d is over 12 hours %s the object's time %d";
     if (firstMillis > nowMillis + MAX_DIFFERENCE_MILLIS) {
       return Refusal.of(ErrorCode.BAD_REQUEST, times.formatted(firstMillis, "after", nowMillis));
+    }
+    if (beforeDeletion.mayOmitWork(firstMillis, nowMillis)) {
+      return POSSIBLY_APPLIED;
     }
     return firstMillis < nowMillis - MAX_DIFFERENCE_MILLIS
         ? Refusal.of(

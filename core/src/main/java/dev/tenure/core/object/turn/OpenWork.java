@@ -50,7 +50,15 @@ public record OpenWork(
     if (window != null) {
       session.setLastNumberAtOpen(window.getLastNumber());
     }
-    Refusal refusal = findRefusal(earlier, resumption, window != null);
+    long nowMillis = runtime.getOutput().getTimeMillis();
+    boolean isResendUndecidable =
+        window == null
+            && (resendAgeMillis > Deduplication.MAX_SAFE_RESEND_AGE_MILLIS
+                || (resendAgeMillis > 0
+                    && runtime
+                        .getAppliedBeforeDeletion()
+                        .mayOmitWork(nowMillis - resendAgeMillis, nowMillis)));
+    Refusal refusal = findRefusal(earlier, resumption, isResendUndecidable);
     var mark = new ConnectionMarks.Mark(session.getId(), session.isPlain());
     if (refusal != null) {
       refuse(runtime, refusal);
@@ -95,8 +103,8 @@ public record OpenWork(
   }
 
   private @Nullable Refusal findRefusal(
-      @Nullable HostedConnection earlier, Resumption resumption, boolean isClientKnown) {
-    if (resendAgeMillis > Deduplication.MAX_SAFE_RESEND_AGE_MILLIS && !isClientKnown) {
+      @Nullable HostedConnection earlier, Resumption resumption, boolean isResendUndecidable) {
+    if (isResendUndecidable) {
       String message = "the unconfirmed messages are too old to be deduplicated";
       return Refusal.of(ErrorCode.DEDUPLICATION_EXPIRED, message);
     }

@@ -8,12 +8,14 @@ import dev.tenure.core.storage.state.AppliedWorkBuilder;
 import dev.tenure.core.storage.state.SnapshotDecoder;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Passes a history to an {@link AppliedWorkBuilder} without building its state, so that an object
- * of any size can be deleted. It skips what it cannot read, so that a damaged one can be too.
+ * of any size can be deleted. It notes what it cannot read as a gap, so that a damaged one can be
+ * too.
  *
  * <p>Thread: the event loop.
  */
@@ -32,17 +34,27 @@ public final class AppliedWorkReader {
   }
 
   public void readHistory(Runnable onDone) {
+    readFrom(history.manifest().snapshot(), onDone);
+  }
+
+  /** The records from the start of the history replace a damaged later snapshot. */
+  private void readFrom(@Nullable SnapshotRef snapshot, Runnable onDone) {
     var decoder = new SnapshotDecoder(builder);
     List<ReadPipeline.Step> parts =
-        RestorePlan.createPartSteps(
-            store, history.objectKey(), history.manifest().snapshot(), () -> decoder);
+        RestorePlan.createPartSteps(store, history.objectKey(), snapshot, () -> decoder);
+    Mark mark = SnapshotRef.getMark(snapshot);
     ReadPipeline.runSteps(
         store,
         parts,
         () -> 0,
         result -> {
-          logFailure(result);
-          readRecords(history.manifest().getSnapshotSequence(), onDone);
+          if (result instanceof Failure<?>
+              && mark.sequence() > history.manifest().getStart().sequence()) {
+            readFrom(history.manifest().cut(), onDone);
+          } else {
+            addGapIfFailed(result, mark);
+            readRecords(mark.sequence(), onDone);
+          }
         });
   }
 
@@ -53,11 +65,10 @@ public final class AppliedWorkReader {
     }
     Consumer<HistoryResult<Long>> onRead =
         result -> {
-          logFailure(result);
+          Mark entryEnd = findEntryEnd(afterSequence);
+          addGapIfFailed(result, entryEnd);
           readRecords(
-              result instanceof Success<Long>(Long sequence)
-                  ? sequence
-                  : findEntryEnd(afterSequence),
+              result instanceof Success<Long>(Long sequence) ? sequence : entryEnd.sequence(),
               onDone);
         };
     new HistoryReader(store)
@@ -82,13 +93,14 @@ public final class AppliedWorkReader {
   }
 
   /** Returns the end of the index entry or inline run that follows {@code afterSequence}. */
-  private long findEntryEnd(long afterSequence) {
+  private Mark findEntryEnd(long afterSequence) {
     List<IndexEntry> later = Manifest.selectAfter(history.manifest().index(), afterSequence);
-    return (later.isEmpty() ? history.getLast() : later.getFirst().last()).sequence();
+    return later.isEmpty() ? history.getLast() : later.getFirst().last();
   }
 
-  private void logFailure(HistoryResult<?> result) {
+  private void addGapIfFailed(HistoryResult<?> result, Mark end) {
     if (result instanceof Failure<?> failure) {
+      builder.addGap(end.timeMillis());
       LOGGER.warn(
           "a deletion skips deduplication state that it cannot read: objectKey={}, cause={}",
           history.objectKey(),

@@ -23,6 +23,12 @@ public final class AppliedWork {
   /** One name may use the memory budget divided by this, because a head write copies it thrice. */
   public static final int BUDGET_DIVISOR = 10;
 
+  /** Its entry has the time of the last record that a deletion could not read. */
+  static final byte[] GAP_KEY = HostTable.SYSTEM.createKey("applied-work-gap");
+
+  /** Covers a request's transit, and a difference of clocks. */
+  private static final long GAP_MARGIN_MILLIS = 60_000;
+
   private static final int BLOCK_ENTRY_COUNT = 64;
 
   /**
@@ -150,6 +156,20 @@ public final class AppliedWork {
   /** Returns the last value of the system key {@code inboxKey}. */
   public byte @Nullable [] findInboxEntry(String inboxKey) {
     return isEmpty() ? null : findValue(HostTable.SYSTEM.createKey(inboxKey));
+  }
+
+  /**
+   * Whether unlisted work that was first sent at {@code sentMillis} may have applied in records
+   * that a deletion could not read.
+   */
+  public boolean mayOmitWork(long sentMillis, long nowMillis) {
+    byte[] value = isEmpty() ? null : findValue(GAP_KEY);
+    if (value == null) {
+      return false;
+    }
+    long endMillis = new ByteReader(value).readVarint();
+    return sentMillis <= endMillis + GAP_MARGIN_MILLIS
+        && nowMillis <= endMillis + Deduplication.LIFETIME_MILLIS;
   }
 
   Stream<Entry> streamEntries() {

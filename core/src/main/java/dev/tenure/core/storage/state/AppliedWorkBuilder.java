@@ -75,6 +75,16 @@ public final class AppliedWorkBuilder {
     return this;
   }
 
+  /**
+   * Notes that records up to {@code endMillis} are unreadable. Calls are in the order of the
+   * history.
+   */
+  public void addGap(long endMillis) {
+    addExpiringEntry(
+        ExpiredRequests.computeFingerprint(AppliedWork.GAP_KEY),
+        new ByteWriter().writeVarint(endMillis).toByteArray());
+  }
+
   public AppliedWork build() {
     var quotas =
         new TreeMap<Group, Quota>(
