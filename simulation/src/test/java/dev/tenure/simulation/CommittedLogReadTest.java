@@ -100,7 +100,10 @@ class CommittedLogReadTest {
         new BucketClient(port, process, world.getRandom(), 64, BucketClient.Urgency.BACKGROUND);
     var results = new ArrayList<StoredObject>();
     new BucketHistories(
-            new HistoryStore(client, process, world.getRandom()), LOG_TIMEOUT_MILLIS, null)
+            new HistoryStore(client, process, world.getRandom()),
+            BucketHistories.Scope.createInMemory(),
+            LOG_TIMEOUT_MILLIS,
+            null)
         .readObject(
             ObjectKey.of(OBJECT_ID),
             result -> results.add(((HistoryResult.Success<StoredObject>) result).value()));

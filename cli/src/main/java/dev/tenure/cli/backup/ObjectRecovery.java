@@ -66,6 +66,7 @@ final class ObjectRecovery {
   private final BucketSession source;
   private final BucketSession target;
   private final ObjectId id;
+  private final boolean replacesWrites;
   private final ObjectKey key;
   private final long startNanos = CommandEnvironment.getCurrent().getMonotonicNanos();
   private final HistoryConfig config = HistoryConfig.createDefault();
@@ -74,7 +75,9 @@ final class ObjectRecovery {
   private @Nullable Head newHead;
   private Optional<WakeUpEntry> wakeUp = Optional.empty();
 
-  ObjectRecovery(StoredGeneration generation, BucketSession target, ObjectId id) {
+  ObjectRecovery(
+      StoredGeneration generation, BucketSession target, ObjectId id, boolean replacesWrites) {
+    this.replacesWrites = replacesWrites;
     this.generation = generation;
     this.staging = new HistoryStaging(generation.getSession());
     this.source = staging.getSession();
@@ -121,7 +124,8 @@ final class ObjectRecovery {
     visitBackedUpHead(
         backedUp -> {
           occupant = checkOccupant(batch.getInstaller(), waitForRelease(batch), backedUp);
-          if (occupant instanceof Vacant) {
+          if (occupant instanceof Vacant(Target vacant)) {
+            checkLaterSnapshot(batch.getInstaller(), vacant, backedUp);
             checkSource(backedUp);
           }
         });
@@ -216,17 +220,42 @@ final class ObjectRecovery {
     return target.read(callback -> batch.findOccupant(key, id, callback));
   }
 
-  /** A deletion would be faster, but it also erases the object's salvaged writes. */
+  /**
+   * A deletion would be faster, but it also erases salvaged writes, and those that browsers have
+   * stored.
+   */
   private Occupant waitForRelease(CreationBatch batch) {
     CommandEnvironment environment = CommandEnvironment.getCurrent();
     Occupant found = findOccupant(batch);
-    while (found instanceof Busy(OwnerResolver.Owned(HeadStatus.Intact status, _))
-        && status.stored().head().owner() != null
+    while (isOpen(batch.getInstaller().owners(), found)
         && environment.getMonotonicNanos() - startNanos < RELEASE_TIMEOUT.toNanos()) {
       environment.sleep(POLL_INTERVAL);
       found = findOccupant(batch);
     }
     return found;
+  }
+
+  private boolean isOpen(OwnerResolver owners, Occupant found) {
+    return switch (found) {
+      case Busy(OwnerResolver.Owned(HeadStatus.Intact status, _)) ->
+          status.stored().head().owner() != null;
+      case Written(HeadStatus.Intact status) when replacesWrites ->
+          target.<OwnerResolver.Resolution>read(callback -> owners.resolveOwner(key, callback))
+              instanceof OwnerResolver.Owned;
+      default -> false;
+    };
+  }
+
+  /** Salvage keeps only records, and a purge or a retention may have removed them. */
+  private void checkLaterSnapshot(HeadInstaller installer, Target vacant, Head backedUp) {
+    if (!replacesWrites
+        && vacant.status() instanceof HeadStatus.Damaged
+        && target.<Boolean>await(
+            callback ->
+                installer.findLaterSnapshot(vacant, backedUp.getLastPosition(), callback))) {
+      throw new BucketSession.HistoryException(
+          "is damaged in the cluster, and has a later state there that a recovery cannot keep; run 'tenure repair', or give it up with --replace");
+    }
   }
 
   /** Returns {@link Vacant} or {@link Installed}, and throws if a recovery would drop a write. */
@@ -238,21 +267,25 @@ final class ObjectRecovery {
       return found;
     }
     Head head = status.stored().head();
+    if (replacesWrites) {
+      return new Vacant(
+          target
+              .<Target>read(callback -> installer.prepareTarget(key, id, callback))
+              .allowReplacement());
+    }
     if (status instanceof HeadStatus.Damaged) {
       if (new History(key, backedUp.manifest()).isKnownToContain(head.getLastPosition())) {
         return new Vacant(target.read(callback -> installer.prepareTarget(key, id, callback)));
       }
       throw new BucketSession.HistoryException(
-          "is damaged in the cluster, and its remaining head has writes that the backup lacks; run 'tenure repair', or delete it with --force first");
+          "is damaged in the cluster, and its remaining head has writes that the backup lacks; run 'tenure repair', or give --replace");
     }
     if (wasRecovered(head, backedUp, installer.cluster())) {
       verifyHistory(head);
       return new Installed(head.epoch(), false);
     }
     throw new BucketSession.HistoryException(
-        "exists in the cluster; export what it holds now if you need that, and delete it first."
-            + " That also erases any writes that 'tenure salvage' lists for it. To keep those, run"
-            + " 'tenure backup --allow-incomplete' before the deletion");
+        "exists in the cluster; --replace replaces it, and keeps its writes for 'tenure salvage'");
   }
 
   /** Reads everything that {@link #copyHistory} needs. */
@@ -303,7 +336,7 @@ final class ObjectRecovery {
                   target.getStore(), new History(key, head.manifest()), callback));
     } catch (BucketSession.HistoryException e) {
       throw new BucketSession.HistoryException(
-          "is damaged in the cluster; delete it with --force first: " + e.getMessage());
+          "is damaged in the cluster; give --replace: " + e.getMessage());
     }
   }
 

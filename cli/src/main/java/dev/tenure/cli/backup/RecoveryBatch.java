@@ -43,9 +43,11 @@ final class RecoveryBatch {
 
   private final BucketSession target;
   private final ObjectScan scan;
+  private final boolean replacesWrites;
   private final Map<RecoveredObject, ObjectRecovery> recoveries = new LinkedHashMap<>();
 
-  RecoveryBatch(BucketSession target, ObjectScan scan) {
+  RecoveryBatch(BucketSession target, ObjectScan scan, boolean replacesWrites) {
+    this.replacesWrites = replacesWrites;
     this.target = target;
     this.scan = scan;
   }
@@ -80,7 +82,7 @@ final class RecoveryBatch {
    * Returns the recovered objects, and reports the others to the scan or to {@code errorOutput}.
    */
   List<RecoveredObject> recoverObjects(byte[] sourceDigest, PrintWriter errorOutput) {
-    if (recoveries.isEmpty() || !runPhase(ObjectRecovery::readPendingWork)) {
+    if (scan.getErrorCount() > 0 || !runPhase(ObjectRecovery::readPendingWork)) {
       return List.of();
     }
     var run = CreationRun.start(target, "restore-backup", sourceDigest, !listWakeUps().isEmpty());
@@ -161,7 +163,7 @@ final class RecoveryBatch {
     if (item == null || item.position().sequence() == 0) {
       return false;
     }
-    var recovery = new ObjectRecovery(stored, target, id);
+    var recovery = new ObjectRecovery(stored, target, id, replacesWrites);
     Position position = recovery.selectPosition().orElse(null);
     if (position == null) {
       return false;

@@ -62,8 +62,17 @@ public final class RestoreBackupCommand implements Callable<Integer> {
       description = "Create the cluster without the objects that are damaged in the backup.")
   private boolean allowsIncomplete;
 
+  @Option(
+      names = "--replace",
+      description =
+          "Replace named objects that exist, once no node runs them. Their later writes are kept as salvage.")
+  private boolean replacesWrites;
+
   @Override
   public Integer call() {
+    if (replacesWrites && ids.isEmpty()) {
+      throw new IllegalArgumentException("--replace needs a TYPE/NAME");
+    }
     S3Config targetConfig = bucket.toConfig();
     S3Config backupConfig = backupBucket.toConfig(targetConfig);
     if (ids.isEmpty()) {
@@ -124,7 +133,8 @@ public final class RestoreBackupCommand implements Callable<Integer> {
       throw new OperatorException("--bucket: " + target + " holds no cluster");
     }
     BackupDescriptor descriptor = BackupDescriptor.readCompletedOrCopy(backup, generation);
-    var batch = new RecoveryBatch(target, scan);
+    target.selectObjects(ids);
+    var batch = new RecoveryBatch(target, scan, replacesWrites);
     batch.selectSources(backup, descriptor, generation, ids);
     List<RecoveredObject> recovered =
         batch.recoverObjects(computeDigest(descriptor), output.getErr());

@@ -67,6 +67,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,6 +91,7 @@ public final class BucketSession implements AutoCloseable {
   private static final Set<Integer> REFUSAL_STATUSES = Set.of(301, 400, 401, 403, 404);
 
   private static final int MAX_READ_ATTEMPTS = 20;
+  private static final int SPOOL_BUFFER_BYTES = 16 << 20;
 
   /** A history read failed for a reason that repeating it does not change. */
   public static final class HistoryException extends OperatorException {
@@ -107,6 +109,8 @@ public final class BucketSession implements AutoCloseable {
   private final Bucket port;
   private final BucketClient bucket;
   private final HistoryStore store;
+  private volatile Predicate<ObjectKey> objectFilter = _ -> true;
+  private volatile FileSpool spool = new FileSpool(SPOOL_BUFFER_BYTES);
   private volatile BucketHistories histories;
   private volatile @Nullable String outage;
 
@@ -120,7 +124,7 @@ public final class BucketSession implements AutoCloseable {
         new BucketClient(
             port, loop, random, MAX_CONCURRENT_REQUESTS, BucketClient.Urgency.BACKGROUND);
     store = new HistoryStore(bucket, loop, random);
-    histories = new BucketHistories(store);
+    histories = new BucketHistories(store, new BucketHistories.Scope(objectFilter, spool));
     loop.execute(() -> watchFailures(loop.getMonotonicNanos()));
   }
 
@@ -157,8 +161,29 @@ public final class BucketSession implements AutoCloseable {
    * that they may not. See {@link SegmentReader} for {@code logTimeoutMillis}.
    */
   public BucketHistories refreshLogs(long logTimeoutMillis, @Nullable CutHold hold) {
-    histories = new BucketHistories(store, logTimeoutMillis, hold);
+    histories = new BucketHistories(store, replaceSpool(), logTimeoutMillis, hold);
     return histories;
+  }
+
+  /**
+   * Keeps only the records of {@code ids} from the logs, unless the list is empty. It precedes all
+   * reads of objects.
+   */
+  public void selectObjects(List<ObjectId> ids) {
+    if (!ids.isEmpty()) {
+      selectObjects(ids.stream().map(ObjectKey::of).collect(Collectors.toSet())::contains);
+    }
+  }
+
+  public void selectObjects(Predicate<ObjectKey> filter) {
+    objectFilter = filter;
+    histories = new BucketHistories(store, replaceSpool());
+  }
+
+  private BucketHistories.Scope replaceSpool() {
+    spool.close();
+    spool = new FileSpool(SPOOL_BUFFER_BYTES);
+    return new BucketHistories.Scope(objectFilter, spool);
   }
 
   /** Whether the last read of the prefix's origin has shown that a replication wrote it. */
@@ -225,7 +250,8 @@ public final class BucketSession implements AutoCloseable {
   }
 
   public HeadInstaller createInstaller(ClusterIdentity cluster) {
-    return new HeadInstaller(store, cluster, new OwnerResolver(store, LOG_TIMEOUT_MILLIS));
+    return new HeadInstaller(
+        store, cluster, new OwnerResolver(store, LOG_TIMEOUT_MILLIS, objectFilter));
   }
 
   public BucketClient getBucketClient() {
@@ -303,12 +329,6 @@ public final class BucketSession implements AutoCloseable {
     loop.execute(() -> histories.prefetchLog(incarnation));
   }
 
-  /** Reads what the bucket holds of a log. See {@link SegmentReader} for the timeout. */
-  public SegmentReader.Result readLog(IncarnationId incarnation, long logTimeoutMillis) {
-    var reader = new SegmentReader(bucket, loop, logTimeoutMillis);
-    return await(callback -> reader.readLog(incarnation, callback));
-  }
-
   public HistoryStore getStore() {
     return store;
   }
@@ -345,7 +365,11 @@ public final class BucketSession implements AutoCloseable {
   public <T> T read(Consumer<Consumer<HistoryResult<T>>> operation) {
     return switch (await(operation)) {
       case Success<T>(T value) -> value;
-      case Failure<T> failure -> throw new HistoryException(failure.message());
+      case Failure<T> failure ->
+          throw spool
+              .findFailure()
+              .map(OperatorException::new)
+              .orElseGet(() -> new HistoryException(failure.message()));
     };
   }
 
@@ -557,6 +581,7 @@ public final class BucketSession implements AutoCloseable {
   @Override
   public void close() {
     connection.closer().run();
+    spool.close();
   }
 
   private <T> CompletableFuture<T> startOperation(Consumer<Consumer<T>> operation) {

@@ -85,6 +85,7 @@ public final class ExportCommand implements Callable<Integer> {
       throw new OperatorException("--output: the directory of " + file + " does not exist");
     }
     try (var session = bucket.openSession()) {
+      session.selectObjects(objects.getIds());
       Report report = file == null ? exportToStandardOutput(session) : exportToFile(session, file);
       return report.ok() ? 0 : 1;
     }

@@ -44,6 +44,7 @@ public final class HistoryCommand implements Runnable {
     }
     try (var session = bucket.openSession()) {
       ClockCheck.checkPoint(session, after);
+      session.selectObjects(List.of(argument.getId()));
       History history = session.readExisting(argument.getId(), StoredObject::history);
       long sequence = findStart(session, history);
       long remainingCount = history.getLast().sequence() - sequence;

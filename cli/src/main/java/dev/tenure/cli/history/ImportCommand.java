@@ -71,6 +71,8 @@ public final class ImportCommand implements Callable<Integer> {
   private long lineCount;
   private boolean hasPendingWork;
 
+  private final LongHashSet keyHashes = new LongHashSet();
+
   @Override
   public Integer call() throws IOException {
     Path path = requireNonNull(file);
@@ -80,6 +82,7 @@ public final class ImportCommand implements Callable<Integer> {
     try (var session = BucketSession.openPossiblyEmpty(bucket.toConfig())) {
       session.checkWritable();
       byte[] digest = checkFile(path);
+      session.selectObjects(key -> keyHashes.contains(key.high()));
       var run = CreationRun.start(session, "import", digest, hasPendingWork);
       var scan = new ObjectScan(session, output.getErr());
       importFile(path, run, scan);
@@ -92,7 +95,7 @@ public final class ImportCommand implements Callable<Integer> {
   /** Returns the digest of the file. */
   private byte[] checkFile(Path path) throws IOException {
     double fileBytes = Files.size(path);
-    var keyHashes = new LongHashSet();
+
     MessageDigest digest = Sha256.createDigest();
     try (var input = new DigestInputStream(Files.newInputStream(path), digest);
         var reader = new ObjectFileReader(path.toString(), input);

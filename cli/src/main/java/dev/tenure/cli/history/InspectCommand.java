@@ -73,6 +73,7 @@ public final class InspectCommand implements Runnable {
     }
     try (var session = bucket.openSession()) {
       ClockCheck.checkPoint(session, point);
+      session.selectObjects(List.of(argument.getId()));
       Report report =
           session.readExisting(
               argument.getId(), object -> createReport(object, session.readState(object, point)));

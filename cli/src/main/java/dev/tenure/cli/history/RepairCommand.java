@@ -92,6 +92,7 @@ public final class RepairCommand implements Callable<Integer> {
       }
       session.requireFormat(FormatVersion.ERASURE_LIMIT);
       var scan = new ObjectScan(session, output.getErr());
+      session.selectObjects(targets.ids);
       HeadInstaller installer =
           session.createInstaller(session.readClusterIdentity().orElseThrow());
       if (targets.selectsAll) {

@@ -100,6 +100,7 @@ public final class SalvageCommand implements Callable<Integer> {
       var segments = new LegacySalvage(session.getStore(), id == null);
       var salvage = new SalvageStore(session.getStore(), segments);
       if (id != null) {
+        session.selectObjects(List.of(id));
         checkSelection(session, salvage, id);
         if (appliesWrites) {
           applyWrites(id);

@@ -74,6 +74,7 @@ public final class VerifyCommand implements Callable<Integer> {
                 backup -> verifyBackup(backup, scan), () -> verifyCluster(prefix, scan));
       } else {
         BucketSession session = bucket.selectView(prefix);
+        session.selectObjects(objects.getIds());
         scan = new ObjectScan(session, output.getErr());
         verifyObjects(session, scan);
         isComparedWithOriginal = original.checkCopy(prefix, scan, output.getErr());

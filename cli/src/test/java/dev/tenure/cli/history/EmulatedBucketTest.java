@@ -180,14 +180,7 @@ abstract class EmulatedBucketTest {
 
   Result runWithOutput(Writer output, String bucketPrefix, String... arguments) {
     var all = new ArrayList<>(List.of(arguments));
-    all.addAll(
-        List.of(
-            "--bucket",
-            "s3://tenure/" + bucketPrefix,
-            "--endpoint",
-            emulator.getEndpoint().toString()));
-    all.addAll(
-        List.of("--region", "us-east-1", "--access-key-id", "test", "--secret-access-key", "test"));
+    all.addAll(listBucketArguments(bucketPrefix));
 
     var errorOutput = new StringWriter();
     int exitCode =
@@ -196,5 +189,14 @@ abstract class EmulatedBucketTest {
             .setErr(new PrintWriter(errorOutput))
             .execute(all.toArray(String[]::new));
     return new Result(exitCode, output.toString(), errorOutput.toString());
+  }
+
+  List<String> listBucketArguments(String bucketPrefix) {
+    return List.of(
+        "--bucket=s3://tenure/" + bucketPrefix,
+        "--endpoint=" + emulator.getEndpoint(),
+        "--region=us-east-1",
+        "--access-key-id=test",
+        "--secret-access-key=test");
   }
 }

@@ -59,6 +59,7 @@ class ErasureDuringCutTest extends MessageFixtureTest {
   private final Map<ObjectKey, Visit> visits = new ConcurrentHashMap<>();
   private final AtomicReference<Runnable> onNextLogRead = new AtomicReference<>(() -> {});
   private final AtomicLong renewalCount = new AtomicLong();
+  private final AtomicInteger failingWriteCount = new AtomicInteger();
   private int expectedErrorCount;
   private boolean isReadOnly;
   private Runnable onListing = () -> {};
@@ -103,6 +104,14 @@ class ErasureDuringCutTest extends MessageFixtureTest {
 
     assertThat(String.join("\n", visitCutOfErasedMessage("none", "delete", false)))
         .contains("lost or repeated", "did not renew its hold");
+  }
+
+  @Test
+  void createsItsHoldAfterABurstOfFailures() {
+    createObjects(5);
+    failingWriteCount.set(9);
+
+    assertThat(visitCutOfErasedMessage("none", "delete", false)).isEmpty();
   }
 
   @Test
@@ -723,7 +732,9 @@ class ErasureDuringCutTest extends MessageFixtureTest {
       @Override
       public void putConditionally(
           String key, @Nullable String etag, byte[] body, Consumer<PutResult> callback) {
-        if (isReadOnly) {
+        if (failingWriteCount.getAndDecrement() > 0) {
+          callback.accept(new Failure(503, "SlowDown"));
+        } else if (isReadOnly) {
           callback.accept(new Failure(403, "AccessDenied"));
         } else {
           super.putConditionally(key, etag, body, callback);

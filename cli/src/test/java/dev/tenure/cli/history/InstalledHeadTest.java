@@ -16,6 +16,8 @@ import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * An object that a command has created is as safe from a lost key as one that a node has written.
@@ -115,6 +117,41 @@ class InstalledHeadTest extends MessageFixtureTest {
     deleteKey("test", HEAD_KEY);
 
     checkFailure(run("repair", "board/large"), "writes are missing between 0.0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacesAnExistingObjectWithoutADeletion(boolean isNameReused) {
+    appendValue("first");
+    String history = readHistory("test", "board/large");
+    checkSuccess(runBackup());
+    if (isNameReused) {
+      deleteObject(LARGE_KEY);
+    }
+    appendRecord(LARGE, 2, new Operation.Put("newer", new byte[1]));
+    checkFailure(runRestore("test", "board/large"), "--replace");
+
+    checkSuccess(runRestore("test", "board/large", "--replace"));
+
+    assertThat(readHistory("test", "board/large")).isEqualTo(history);
+    assertThat(run("salvage").output()).contains("KEPT", "newer");
+    checkSuccess(run("collect"));
+    checkSuccess(run("verify"));
+    checkSuccess(runBackup());
+  }
+
+  @Test
+  void recoversNothingOverALaterStateThatOnlyASnapshotHas() {
+    appendValue("first");
+    checkSuccess(runBackup());
+    appendValue("second");
+    eraseObject(LARGE, "purge");
+    deleteKey("test", HEAD_KEY);
+
+    checkFailure(runRestore("test", "board/large"), "has a later state");
+
+    checkSuccess(run("repair", "board/large"));
+    assertThat(run("inspect", "board/large").output()).contains("second");
   }
 
   private void purgeAndRecover() {

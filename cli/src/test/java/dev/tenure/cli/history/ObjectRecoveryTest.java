@@ -110,7 +110,7 @@ class ObjectRecoveryTest extends BackupFixtureTest {
     appendValue("third");
     runBackup();
 
-    checkFailure(runRestore("test", "board/large", "--generation", "1"), "delete it first");
+    checkFailure(runRestore("test", "board/large", "--generation", "1"), "--replace");
     assertThat(readHistory("test", "board/large")).contains("third");
     deleteObject(LARGE_KEY);
     checkSuccess(runRestore("test", "board/large", "--generation", "1"));
@@ -294,7 +294,8 @@ class ObjectRecoveryTest extends BackupFixtureTest {
     checkSuccess(runRestore("restored"));
     deleteKey("restored", listKeys("restored", HistoryKeys.getBlobPrefix(LARGE_KEY)).getFirst());
 
-    checkFailure(runRestore("restored", "board/large"), "delete it with --force first");
+    checkFailure(
+        runRestore("restored", "board/large"), "is damaged in the cluster; give --replace");
   }
 
   @Test

@@ -38,6 +38,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A recovery from a backup keeps the writes that were salvaged for a lost or damaged head. */
 class RecoveryWithSalvageTest extends BackupFixtureTest {
@@ -153,7 +154,7 @@ class RecoveryWithSalvageTest extends BackupFixtureTest {
     Result result = importOverClaim(new IncarnationId(UUID.randomUUID()));
 
     checkFailure(result, "run this again after the node's idle timeout");
-    assertThat(result.errorOutput()).doesNotContain("delete it first");
+    assertThat(result.errorOutput()).doesNotContain("exists in the cluster");
   }
 
   @Test
@@ -268,8 +269,7 @@ class RecoveryWithSalvageTest extends BackupFixtureTest {
     writeAfterLossOfHead();
     String history = readHistory("test", "board/large");
 
-    checkFailure(
-        runRestore("test", "board/large"), "erases any writes that 'tenure salvage' lists");
+    checkFailure(runRestore("test", "board/large"), "--replace");
 
     assertThat(readHistory("test", "board/large")).isEqualTo(history);
     checkWriteIsKept();
@@ -304,17 +304,22 @@ class RecoveryWithSalvageTest extends BackupFixtureTest {
     }
   }
 
-  @Test
-  void keepsTheSalvageOfAnObjectWithNewWritesIfTheOperatorFollowsTheRefusal() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheSalvageOfAnObjectWithNewWritesThatIsReplaced(boolean deletesObject) {
     writeAfterLossOfHead();
     listKeys("leases/").forEach(key -> deleteKey("test", key));
-    checkFailure(runRestore("test", "board/large"), "'tenure backup --allow-incomplete' before");
+    checkFailure(runRestore("test", "board/large"), "--replace");
     checkWriteIsKept();
 
-    checkSuccess(runBackup("--allow-incomplete"));
-    listKeys("losses/").forEach(key -> deleteKey("test", key));
-    deleteObject(LARGE_KEY);
-    checkSuccess(runRestore("test", "board/large"));
+    if (deletesObject) {
+      checkSuccess(runBackup("--allow-incomplete"));
+      listKeys("losses/").forEach(key -> deleteKey("test", key));
+      deleteObject(LARGE_KEY);
+      checkSuccess(runRestore("test", "board/large"));
+    } else {
+      checkSuccess(runRestore("test", "board/large", "--replace"));
+    }
 
     assertThat(readHistory("test", "board/large")).contains("first").doesNotContain("\"new\"");
     checkWriteIsKept();

@@ -171,16 +171,11 @@ public final class ConditionalWriter {
 
   /** Sends one request. If that does not report success, it may still be applied at any time. */
   public void writeOnce(
-      String key, @Nullable String expectedEtag, byte[] body, Consumer<Boolean> callback) {
-    client.<Boolean>run(
+      String key, @Nullable String expectedEtag, byte[] body, Consumer<Bucket.PutResult> callback) {
+    client.<Bucket.PutResult>run(
         key,
         BucketClient.NO_HEDGE,
-        (bucket, listener) ->
-            bucket.putConditionally(
-                key,
-                expectedEtag,
-                body,
-                result -> listener.succeed(result instanceof Bucket.Stored)),
+        (bucket, listener) -> bucket.putConditionally(key, expectedEtag, body, listener::succeed),
         callback);
   }
 

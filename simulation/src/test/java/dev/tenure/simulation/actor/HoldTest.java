@@ -166,7 +166,11 @@ class HoldTest {
   private StoredObject readObject(CutHold hold) {
     return backup.read(
         callback ->
-            new BucketHistories(backup.store, SegmentReader.NO_WAIT, hold)
+            new BucketHistories(
+                    backup.store,
+                    BucketHistories.Scope.createInMemory(),
+                    SegmentReader.NO_WAIT,
+                    hold)
                 .readObject(KEY, callback));
   }
 

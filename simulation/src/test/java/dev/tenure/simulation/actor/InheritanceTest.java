@@ -351,6 +351,9 @@ public class InheritanceTest extends DamageFixture {
   private BucketHistories.StoredObject readStoredObject() {
     objects.runFor(Duration.ofSeconds(3));
     var access = new BucketAccess(getBucket());
-    return access.read(callback -> new BucketHistories(access.store).readObject(KEY, callback));
+    return access.read(
+        callback ->
+            new BucketHistories(access.store, BucketHistories.Scope.createInMemory())
+                .readObject(KEY, callback));
   }
 }

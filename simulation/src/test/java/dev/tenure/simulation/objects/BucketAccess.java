@@ -88,7 +88,10 @@ public final class BucketAccess {
   /** Verifies the object, including its writes in segments, and returns its keys. */
   Map<String, String> verify(ObjectId id) {
     BucketHistories.StoredObject object =
-        read(callback -> new BucketHistories(store).readObject(ObjectKey.of(id), callback));
+        read(
+            callback ->
+                new BucketHistories(store, BucketHistories.Scope.createInMemory())
+                    .readObject(ObjectKey.of(id), callback));
     return toMap(
         this.<ObjectState>read(
             callback -> HistoryVerifier.verify(store, object.history(), callback)));

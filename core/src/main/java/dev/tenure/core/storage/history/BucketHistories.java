@@ -1,6 +1,7 @@
 package dev.tenure.core.storage.history;
 
 import static dev.tenure.core.storage.history.HistoryResult.chain;
+import static java.util.Objects.requireNonNull;
 
 import dev.tenure.api.Position;
 import dev.tenure.core.log.segment.SegmentReader;
@@ -18,7 +19,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,7 +77,16 @@ public final class BucketHistories {
     }
   }
 
+  /** The objects that will be read, and where their records from the logs are kept. */
+  public record Scope(Predicate<ObjectKey> objectFilter, RecordSpool spool) {
+    public static Scope createInMemory() {
+      return new Scope(_ -> true, RecordSpool.createInMemory());
+    }
+  }
+
   private final HistoryStore store;
+  private final RecordSpool spool;
+  private final Map<IncarnationId, SpooledLog> spooledLogs = new ConcurrentHashMap<>();
   private final SegmentReader segments;
   private final Map<IncarnationId, Pending<SegmentReader.Result>> logs = new HashMap<>();
   private final Map<IncarnationId, Long> completionOrder = new HashMap<>();
@@ -83,8 +95,8 @@ public final class BucketHistories {
   private final boolean checksHeads;
 
   /** Takes what the bucket holds, also a head that is behind its witness. */
-  public BucketHistories(HistoryStore store) {
-    this(store, SegmentReader.NO_WAIT, null, false);
+  public BucketHistories(HistoryStore store, Scope scope) {
+    this(store, scope, SegmentReader.NO_WAIT, null, false);
   }
 
   /**
@@ -92,20 +104,29 @@ public final class BucketHistories {
    * that is erased under {@code hold} is read as it was before that. The read of a damaged head
    * fails (R18); a separate check could see a head that its owner has stored again since.
    */
-  public BucketHistories(HistoryStore store, long logTimeoutMillis, @Nullable CutHold hold) {
-    this(store, logTimeoutMillis, hold, true);
+  public BucketHistories(
+      HistoryStore store, Scope scope, long logTimeoutMillis, @Nullable CutHold hold) {
+    this(store, scope, logTimeoutMillis, hold, true);
   }
 
   private BucketHistories(
-      HistoryStore store, long logTimeoutMillis, @Nullable CutHold hold, boolean checksHeads) {
+      HistoryStore store,
+      Scope scope,
+      long logTimeoutMillis,
+      @Nullable CutHold hold,
+      boolean checksHeads) {
+    this.spool = scope.spool();
     this.hold = hold;
     this.checksHeads = checksHeads;
     this.store = store;
-    this.segments = new SegmentReader(store.getBucket(), store.getScheduler(), logTimeoutMillis);
+    this.segments =
+        new SegmentReader(
+            store.getBucket(), store.getScheduler(), logTimeoutMillis, scope.objectFilter());
   }
 
   /** Reads an object. One that does not exist has a head without an id. */
   public void readObject(ObjectKey objectKey, Consumer<HistoryResult<StoredObject>> callback) {
+    segments.checkSelected(objectKey);
     if (hold == null) {
       readCurrent(objectKey, callback);
       return;
@@ -235,6 +256,7 @@ public final class BucketHistories {
           var log = new Pending<SegmentReader.Result>();
           segments.readLog(
               incarnation,
+              spooledLogs.computeIfAbsent(incarnation, _ -> new SpooledLog(spool)),
               result -> {
                 completionOrder.put(incarnation, (long) completionOrder.size());
                 log.complete(result);
@@ -244,7 +266,7 @@ public final class BucketHistories {
   }
 
   /** If the heir has continued the history, the result has the head that its claim stores. */
-  private static StoredObject createInheritedObject(
+  private StoredObject createInheritedObject(
       ObjectKey objectKey,
       StoredHead stored,
       SegmentReader.Records ownerRecords,
@@ -255,8 +277,7 @@ public final class BucketHistories {
     Verdict verdict = ownerRecords.lease().getClosure().verdict();
     Manifest withTail =
         head.manifest().appendInline(tail.runs(), HistoryConfig.createDefault().maxEpochCount());
-    List<byte[]> firstRecords =
-        heirRecords.index().getTail(objectKey, new Position(heirLog.epoch(), 0), 1);
+    List<byte[]> firstRecords = readTail(heirRecords, objectKey, new Position(heirLog.epoch(), 0));
     // After a repair of the owner's log, the heir's records beyond a gap become salvage (R10).
     if (firstRecords.isEmpty()
         || (verdict == Verdict.POSSIBLE_LOSS
@@ -273,8 +294,14 @@ public final class BucketHistories {
         findExtent(heirRecords));
   }
 
-  private static Tail decodeTail(ObjectKey objectKey, Head head, SegmentReader.Records records) {
-    List<byte[]> tail = records.index().getTail(objectKey, head.getTailStart(), Long.MAX_VALUE);
+  private List<byte[]> readTail(
+      SegmentReader.Records records, ObjectKey objectKey, Position after) {
+    return requireNonNull(spooledLogs.get(records.lease().incarnation()))
+        .readTail(objectKey, after);
+  }
+
+  private Tail decodeTail(ObjectKey objectKey, Head head, SegmentReader.Records records) {
+    List<byte[]> tail = readTail(records, objectKey, head.getTailStart());
     return Tail.decode(head, tail, HistoryConfig.createDefault().chunkBytes());
   }
 

@@ -168,6 +168,7 @@ public final class CreationBatch {
     Head previous = target.getHead();
     CreationMark mark = previous.creation();
     if (mark == null
+        || target.replacesWrites()
         || previous.getLastPosition().sequence() == 0
         || target.status() instanceof HeadStatus.Damaged) {
       proceed.run();

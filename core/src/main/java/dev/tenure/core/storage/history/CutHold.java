@@ -4,6 +4,7 @@ import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.RandomIds;
+import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import java.time.Duration;
@@ -23,7 +24,11 @@ import java.util.function.Consumer;
 public final class CutHold {
   private static final long RENEWAL_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long RETRY_NANOS = Duration.ofMillis(50).toNanos();
-  private static final int MAX_ATTEMPT_COUNT = 8;
+
+  /** The attempts span about 10 s. */
+  private static final int MAX_ATTEMPT_COUNT = 20;
+
+  private static final int ACCESS_DENIED = 403;
 
   /** {@code nonce} changes the ETag, by which {@link HoldSweeper} sees a renewal. */
   record Body(UUID nonce) {}
@@ -81,20 +86,21 @@ public final class CutHold {
         getKey(),
         null,
         createBody(),
-        isStored -> {
-          if (isStored) {
+        result -> {
+          if (result instanceof Bucket.Stored) {
             scheduleRenewal();
             callback.accept(Optional.of(this));
             return;
           }
           release(() -> {});
-          if (attemptNumber == MAX_ATTEMPT_COUNT) {
+          if (attemptNumber == MAX_ATTEMPT_COUNT
+              || (result instanceof Bucket.Failure failure && failure.status() == ACCESS_DENIED)) {
             callback.accept(Optional.empty());
           } else {
             store
                 .getScheduler()
                 .schedule(
-                    RETRY_NANOS,
+                    attemptNumber * RETRY_NANOS,
                     () -> new CutHold(store, firstEpoch).createKey(attemptNumber + 1, callback));
           }
         });

@@ -28,14 +28,24 @@ public record HeadInstaller(HistoryStore store, ClusterIdentity cluster, OwnerRe
    *
    * @param baseRevision the revision for which the new history's blobs are uploaded
    * @param firstEpoch the epoch of the new head, which no earlier head of the name has had
+   * @param replacesWrites whether the operator has asked to replace the writes of an intact head
    */
-  public record Target(ObjectKey key, HeadStatus status, long baseRevision, long firstEpoch) {
+  public record Target(
+      ObjectKey key,
+      HeadStatus status,
+      long baseRevision,
+      long firstEpoch,
+      boolean replacesWrites) {
+    public Target allowReplacement() {
+      return new Target(key, status, baseRevision, firstEpoch, true);
+    }
+
     public Head getHead() {
       return status.stored().head();
     }
 
     public Target raiseFirstEpoch(long minEpoch) {
-      return new Target(key, status, baseRevision, Math.max(firstEpoch, minEpoch));
+      return new Target(key, status, baseRevision, Math.max(firstEpoch, minEpoch), replacesWrites);
     }
   }
 
@@ -92,10 +102,29 @@ public record HeadInstaller(HistoryStore store, ClusterIdentity cluster, OwnerRe
         chain(callback, _ -> installHead(target, fork, callback)));
   }
 
-  /** Keeps a damaged object's writes after {@code end}, whose blobs the new head makes garbage. */
+  /**
+   * Reports whether a damaged object has a state after {@code end} that only a snapshot leads to.
+   */
+  public void findLaterSnapshot(Target target, Position end, Consumer<Boolean> callback) {
+    var remains = new HistoryRemains(store, target.key(), target.status());
+    remains.readRemains(
+        List.of(),
+        () -> {
+          SnapshotRef start = new RepairPlan(remains).getChain().start();
+          callback.accept(
+              start != null
+                  && !start.isEmpty()
+                  && Positions.WRITE_ORDER.compare(start.mark().position(), end) > 0);
+        });
+  }
+
+  /**
+   * Keeps a damaged or replaced object's writes after {@code end}, whose blobs the new head makes
+   * garbage.
+   */
   void salvageWritesAfter(
       Target target, Position end, Consumer<HistoryResult<List<Boolean>>> callback) {
-    if (target.status() instanceof HeadStatus.Intact) {
+    if (target.status() instanceof HeadStatus.Intact && !target.replacesWrites()) {
       callback.accept(new Success<>(List.of()));
       return;
     }
@@ -153,6 +182,10 @@ public record HeadInstaller(HistoryStore store, ClusterIdentity cluster, OwnerRe
     long lastEpoch = Math.max(head.epoch(), status.witness().epoch());
     long minEpoch = Math.max(cluster.firstEpoch(), store.getScheduler().getWallMillis());
     return new Target(
-        key, status, Math.max(head.revision(), blobRevision), Math.max(lastEpoch + 1, minEpoch));
+        key,
+        status,
+        Math.max(head.revision(), blobRevision),
+        Math.max(lastEpoch + 1, minEpoch),
+        false);
   }
 }

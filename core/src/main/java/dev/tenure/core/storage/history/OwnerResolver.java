@@ -6,6 +6,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.membership.MemberKeys;
+import dev.tenure.core.log.segment.RecordSink;
 import dev.tenure.core.log.segment.SegmentReader;
 import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.IncarnationId;
@@ -25,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,9 +75,18 @@ public final class OwnerResolver {
    * have three times that for a search.
    */
   public OwnerResolver(HistoryStore store, long logTimeoutMillis) {
+    this(store, logTimeoutMillis, _ -> true);
+  }
+
+  /**
+   * Resolves only the objects that {@code objectFilter} accepts, and keeps nothing of the others.
+   */
+  public OwnerResolver(
+      HistoryStore store, long logTimeoutMillis, Predicate<ObjectKey> objectFilter) {
     this.store = store;
     this.searchTimeoutNanos = 3 * TimeUnit.MILLISECONDS.toNanos(logTimeoutMillis);
-    this.segments = new SegmentReader(store.getBucket(), store.getScheduler(), logTimeoutMillis);
+    this.segments =
+        new SegmentReader(store.getBucket(), store.getScheduler(), logTimeoutMillis, objectFilter);
   }
 
   /**
@@ -203,26 +214,33 @@ public final class OwnerResolver {
    * Stores the records of earlier owners that {@code head} lacks, before their floors pass them.
    */
   void salvageLoggedRecords(ObjectKey key, Head head, Runnable onDone) {
-    var reader = new SegmentReader(store.getBucket(), store.getScheduler(), SegmentReader.NO_WAIT);
+    var reader =
+        new SegmentReader(
+            store.getBucket(), store.getScheduler(), SegmentReader.NO_WAIT, key::equals);
     Countdown.runAll(
         streamLogsAheadOf(key, head).toList(),
         1,
-        (log, onStored) ->
-            reader.readLog(
-                log,
-                result ->
-                    new SalvageStore(store)
-                        .storeRecords(key, selectMissingRecords(result, key, head), onStored)),
+        (log, onStored) -> {
+          var records = new SpooledLog(RecordSpool.createInMemory());
+          reader.readLog(
+              log,
+              records,
+              result ->
+                  new SalvageStore(store)
+                      .storeRecords(
+                          key,
+                          result instanceof SegmentReader.Records
+                              ? selectMissingRecords(records, key, head)
+                              : List.of(),
+                          onStored));
+        },
         onDone);
   }
 
-  private static List<byte[]> selectMissingRecords(
-      SegmentReader.Result log, ObjectKey key, Head head) {
-    return log instanceof SegmentReader.Records records
-        ? records.index().getRecords(key).stream()
-            .filter(record -> head.findUnexplainedLoss(WriteRecord.peekPosition(record)) != null)
-            .toList()
-        : List.of();
+  private static List<byte[]> selectMissingRecords(SpooledLog log, ObjectKey key, Head head) {
+    return log.readRecordsAfter(key, Position.START).stream()
+        .filter(record -> head.findUnexplainedLoss(WriteRecord.peekPosition(record)) != null)
+        .toList();
   }
 
   private void checkCandidates(
@@ -305,6 +323,7 @@ public final class OwnerResolver {
   }
 
   private Stream<IncarnationId> streamLogsAheadOf(ObjectKey key, Head head) {
+    segments.checkSelected(key);
     return loggedRanges.getOrDefault(key, Map.of()).entrySet().stream()
         .filter(logged -> !isTailOf(head, logged.getKey(), logged.getValue().first()))
         .filter(logged -> head.findUnexplainedLoss(logged.getValue().last()) != null)
@@ -350,20 +369,39 @@ public final class OwnerResolver {
   private void readLog(Member member, Runnable onRead) {
     IncarnationId log = member.incarnation();
     nodeNames.put(log, member.peer().name());
+    var sink = new RangeSink();
     segments.readLog(
         log,
+        sink,
         result -> {
-          if (result instanceof SegmentReader.Records records) {
-            for (ObjectKey key : records.index().getWrittenKeys()) {
-              Position last = records.index().getLastPosition(key);
-              byte[] first =
-                  records.index().getTail(key, new Position(last.epoch(), 0), 1).getFirst();
-              loggedRanges
-                  .computeIfAbsent(key, _ -> new LinkedHashMap<>(2))
-                  .put(log, new LoggedRange(WriteRecord.peekPosition(first), last));
-            }
+          if (result instanceof SegmentReader.Records) {
+            sink.ranges.forEach(
+                (key, range) ->
+                    loggedRanges.computeIfAbsent(key, _ -> new LinkedHashMap<>(2)).put(log, range));
           }
+
           onRead.run();
         });
+  }
+
+  private static final class RangeSink implements RecordSink {
+    final Map<ObjectKey, LoggedRange> ranges = new LinkedHashMap<>();
+
+    @Override
+    public void addRecord(ObjectKey objectKey, byte[] record) {
+      Position position = WriteRecord.peekPosition(record);
+      ranges.merge(
+          objectKey,
+          new LoggedRange(position, position),
+          (earlier, added) ->
+              earlier.last.epoch() == position.epoch()
+                  ? new LoggedRange(earlier.first, position)
+                  : added);
+    }
+
+    @Override
+    public void clear() {
+      ranges.clear();
+    }
   }
 }
