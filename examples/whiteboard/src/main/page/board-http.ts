@@ -11,7 +11,8 @@ export async function fetchNodeUrls(): Promise<string[]> {
 
 /** Reads a board over HTTP, from the first node that answers. */
 export class BoardHttp {
-  readonly #urls: readonly string[];
+  /** The node that has answered last is first. */
+  #urls: readonly string[];
   readonly #boardPath: string;
   readonly #headers: Record<string, string>;
 
@@ -36,6 +37,7 @@ export class BoardHttp {
         signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
       }).catch(() => undefined);
       if (response?.ok) {
+        this.#urls = [...new Set([url, ...this.#urls])];
         return response.json();
       }
       if (response !== undefined) {

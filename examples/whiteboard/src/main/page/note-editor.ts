@@ -43,6 +43,15 @@ export class NoteEditor {
     }
   }
 
+  /** Returns the position nearest to `clientPoint` at which the whole input is in the window. */
+  fitIntoWindow(clientPoint: Point): Point {
+    const { width, height } = getComputedStyle(this.#input);
+    return {
+      x: Math.min(clientPoint.x, innerWidth - parseFloat(width)),
+      y: Math.min(clientPoint.y, innerHeight - parseFloat(height)),
+    };
+  }
+
   openDraft(draft: NoteDraft): void {
     const input = this.#input;
     input.blur();
@@ -52,8 +61,9 @@ export class NoteEditor {
     }
     input.value = draft.text;
     input.hidden = false;
-    input.style.left = `${Math.min(draft.clientPoint.x, innerWidth - input.offsetWidth)}px`;
-    input.style.top = `${Math.min(draft.clientPoint.y, innerHeight - input.offsetHeight)}px`;
+    const { x, y } = this.fitIntoWindow(draft.clientPoint);
+    input.style.left = `${x}px`;
+    input.style.top = `${y}px`;
     input.focus();
     input.oninput = () => this.#saveDraft(draft);
     input.onkeydown = (event) => {

@@ -68,10 +68,11 @@ export function installTools(
     } else if (tool === 'note') {
       // The default action would move the focus away from the input.
       event.preventDefault();
-      const clientPoint = { x: event.x, y: event.y };
-      trackTap(event, () =>
-        noteEditor.openDraft({ origin: viewport.toBoardPoint(event), clientPoint, text: '' }),
-      );
+      trackTap(event, () => {
+        const clientPoint = noteEditor.fitIntoWindow(event);
+        const origin = viewport.toBoardPoint({ clientX: clientPoint.x, clientY: clientPoint.y });
+        noteEditor.openDraft({ origin, clientPoint, text: '' });
+      });
     } else {
       startStroke(editor, viewport, undoHistory, event);
     }
@@ -128,7 +129,9 @@ function startStroke(
     APPEND_INTERVAL_MILLIS,
   );
   addPoint(start);
+  undoHistory.isDrawing = true;
   trackDrag(start, addPoint, (isReleased, end) => {
+    undoHistory.isDrawing = false;
     clearInterval(timer);
     if (isReleased || id !== undefined) {
       sendPoints();

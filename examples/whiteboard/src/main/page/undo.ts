@@ -5,6 +5,8 @@ const MAX_STEP_COUNT = 200;
 
 /** Undoes and redoes this tab's additions and erasures, by button and keyboard. */
 export class UndoHistory {
+  /** A stroke is recorded when it ends, so until then an undo would remove the previous one. */
+  isDrawing = false;
   readonly #editor: BoardEditor;
   readonly #undoSteps: ShapeChanges[] = [];
   readonly #redoSteps: ShapeChanges[] = [];
@@ -16,7 +18,9 @@ export class UndoHistory {
     this.#undoButton.onclick = () => this.undoStep();
     this.#redoButton.onclick = () => this.#applyStep(this.#redoSteps, this.#undoSteps);
     addEventListener('keydown', (event) => {
-      const key = event.key.toLowerCase();
+      // A layout without Latin letters has its shortcuts where the US layout has them.
+      const isLatin = /^[ -~]+$/.test(event.key);
+      const key = (isLatin ? event.key : event.code.replace('Key', '')).toLowerCase();
       const isShortcut =
         (event.ctrlKey || event.metaKey) && !event.altKey && ['z', 'y'].includes(key);
       // A note's input has the browser's own undo.
@@ -44,7 +48,7 @@ export class UndoHistory {
 
   /** Skips the steps that other users have made void. */
   #applyStep(source: ShapeChanges[], target: ShapeChanges[]): void {
-    for (let step; (step = source.pop());) {
+    for (let step; !this.isDrawing && (step = source.pop());) {
       const reversal = this.#editor.applyChanges(step);
       if (reversal.length > 0) {
         target.push(reversal);

@@ -30,7 +30,7 @@ export class Viewport {
     }).observe(this.#board);
   }
 
-  toBoardPoint({ clientX, clientY }: MouseEvent): Point {
+  toBoardPoint({ clientX, clientY }: Pick<MouseEvent, 'clientX' | 'clientY'>): Point {
     const middle = this.#getScreenCenter();
     return clampPoint({
       x: this.#center.x + (clientX - middle.x) / this.#scale,

@@ -126,6 +126,28 @@ describe.skipIf(findChromium() === undefined)('the whiteboard page in Chromium',
     expect(tab.scriptErrors).toEqual([]);
   });
 
+  test('asks a failed node for history only once', async () => {
+    const tab = await openTab(cluster.urls[0], 'failed-history', 'author');
+    let failureCount = 0;
+    await tab.page.route(
+      (url) => url.origin === cluster.urls[0] && url.searchParams.has('at'),
+      (route) => (failureCount++, route.abort()),
+    );
+    const sequences: string[] = [];
+    for (const y of [300, 350, 400]) {
+      await tab.drag('Pen', [300, y], [500, y]);
+      await tab.waitUntilConfirmed();
+      sequences.push((await tab.page.getAttribute('#history', 'max')) ?? '');
+    }
+
+    for (const index of [1, 0]) {
+      await tab.page.fill('#history', sequences[index] ?? '');
+      await expect.poll(() => tab.readStrokes('past')).toHaveLength(index + 1);
+    }
+
+    expect(failureCount).toBe(1);
+  });
+
   test.for(['idle', 'busy'])(
     'sends the edits that were pending when the page was reloaded, with an IndexedDB that is %s',
     async (state) => {

@@ -183,6 +183,38 @@ describe.skipIf(findChromium() === undefined)('the whiteboard page on a phone', 
     expect(await countShapes('note')).toBe(1);
   });
 
+  test('ignores an undo during a stroke, and knows the shortcut of a Cyrillic layout', async () => {
+    const { tab, page, selectTool, countShapes } = await openBoardWithNote('shortcut');
+    await selectTool('Pen');
+    await page.mouse.move(50, 500);
+    await page.mouse.down();
+    await page.mouse.move(150, 550, { steps: 3 });
+    await page.keyboard.press('Control+z');
+    await page.mouse.up();
+    await tab.waitUntilConfirmed();
+    await expect.poll(() => countShapes('stroke')).toBe(1);
+    expect(await countShapes('note')).toBe(1);
+
+    await page.dispatchEvent('body', 'keydown', { key: 'я', code: 'KeyZ', ctrlKey: true });
+
+    await expect.poll(() => countShapes('stroke')).toBe(0);
+  });
+
+  test('saves a note at the edge of the screen where its input was', async () => {
+    const { page, drag, countShapes } = await openBoardWithNote('edge');
+    await drag('Note', [360, 500]);
+    await expect.poll(() => page.locator('#note-editor:focus').count()).toBe(1);
+    const inputBox = await page.locator('#note-editor').boundingBox();
+    await page.keyboard.insertText('edge');
+    await page.keyboard.press('Enter');
+
+    await expect.poll(() => countShapes('note')).toBe(2);
+    const noteBox = await page
+      .locator('#confirmed-shapes .note', { hasText: 'edge' })
+      .boundingBox();
+    expect(Math.abs((noteBox?.x ?? NaN) - (inputBox?.x ?? NaN))).toBeLessThan(3);
+  });
+
   test("undoes and redoes its own edits, and no other tab's", async () => {
     const { tab, page, drag, countShapes } = await openBoardWithNote('undo');
     const other = await BoardTab.open(browser, page.url());

@@ -54,7 +54,7 @@ final class HealthAssessor {
           node.name(),
           node.diskId(),
           "down",
-          "down without a clean shutdown, or paused, cut off or withdrawn (its /ready tells); it rejoins by itself when it can. Run tenure forget-node only if it never will");
+          "down without a clean shutdown, or paused, cut off or withdrawn (its /ready tells). Start it on its data directory if its process has ended; otherwise it rejoins by itself when it can. Run tenure forget-node only if it never will");
     }
     for (String name : bucket.findUnspreadLogOwners()) {
       assessor.addProblem(name, "the copies of the log are not yet spread over the zones");
