@@ -11,6 +11,7 @@ import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.Socket;
 import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -112,6 +113,10 @@ final class ChunkReceiver {
         int byteCount = plaintext.position();
         plaintext.clear();
         listener.handleInput(plaintextView.setIndex(0, byteCount));
+      }
+      if (result.getStatus() == SSLEngineResult.Status.CLOSED) {
+        // A client may wait for the node's close_notify before it closes its TCP connection.
+        channel.pipeline().fireUserEventTriggered(SslCloseCompletionEvent.SUCCESS);
       }
       // BoringSSL answers a KeyUpdate with its next write, so output that is due now is an alert.
       if (result.getStatus() == SSLEngineResult.Status.OK

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 
 /**
@@ -14,12 +15,18 @@ import software.amazon.awssdk.http.apache5.ProxyConfiguration;
  * by the proxy's scheme instead of the target's, and matches no suffixes.
  */
 record ProxyVariables(Map<String, String> environment) {
+  /** Checks the variables, and selects no proxy if {@code no_proxy} has either of the two hosts. */
+  Function<URI, ProxyConfiguration> createSelector(URI serviceUrl) {
+    ProxyConfiguration serviceProxy = createConfiguration(serviceUrl);
+    return bucketUrl -> isExcluded(bucketUrl) ? createConfiguration(bucketUrl) : serviceProxy;
+  }
+
   ProxyConfiguration createConfiguration(URI target) {
     ProxyConfiguration.Builder builder =
         ProxyConfiguration.builder()
             .useEnvironmentVariableValues(false)
             .useSystemPropertyValues(false);
-    if (isExcluded(target.getHost().toLowerCase(Locale.ROOT))) {
+    if (isExcluded(target)) {
       return builder.build();
     }
     String name = target.getScheme() + "_proxy";
@@ -46,7 +53,8 @@ record ProxyVariables(Map<String, String> environment) {
     }
   }
 
-  private boolean isExcluded(String host) {
+  private boolean isExcluded(URI target) {
+    String host = target.getHost().toLowerCase(Locale.ROOT);
     return HostPort.isLoopbackAuthority(host)
         || Arrays.stream(getVariable("no_proxy").orElse("").split("[,\\s]+", -1))
             .map(entry -> entry.toLowerCase(Locale.ROOT).replaceFirst("^\\*?\\.", ""))

@@ -9,6 +9,9 @@ import java.net.URI;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.function.Function;
+import software.amazon.awssdk.awscore.endpoint.DualstackEnabledProvider;
+import software.amazon.awssdk.awscore.endpoint.FipsEnabledProvider;
 import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.services.s3.S3Utilities;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
@@ -30,7 +33,7 @@ final class S3Endpoint {
   S3Endpoint(
       S3Config config,
       AwsIdentity identity,
-      ProxyConfiguration proxy,
+      Function<URI, ProxyConfiguration> selectProxy,
       StoreClock clock,
       String userAgent) {
     this.identity = identity;
@@ -44,7 +47,7 @@ final class S3Endpoint {
                 ? ""
                 : ":" + bucketUrl.getPort());
     signer = new RequestSigner(identity.region().id(), !HttpRoute.usesTls(bucketUrl));
-    route = new HttpRoute(bucketUrl, proxy);
+    route = new HttpRoute(bucketUrl, selectProxy.apply(bucketUrl));
   }
 
   /** Returns the URL to which a slash and a key are appended. */
@@ -56,6 +59,18 @@ final class S3Endpoint {
     String keyUrl =
         S3Utilities.builder()
             .region(identity.region())
+            .dualstackEnabled(
+                DualstackEnabledProvider.builder()
+                    .profileName(config.profile())
+                    .build()
+                    .isDualstackEnabled()
+                    .orElse(false))
+            .fipsEnabled(
+                FipsEnabledProvider.builder()
+                    .profileName(config.profile())
+                    .build()
+                    .isFipsEnabled()
+                    .orElse(false))
             .build()
             .getUrl(request -> request.bucket(name).key("key"))
             .toString();

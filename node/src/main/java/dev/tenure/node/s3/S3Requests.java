@@ -34,6 +34,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.protocols.query.unmarshall.XmlElement;
 import software.amazon.awssdk.utils.Md5Utils;
@@ -218,6 +219,8 @@ record S3Requests(
       case S3Exception e -> e.toFailure();
       case CompletionException _, UncheckedIOException _, DecoderException _ when cause != null ->
           toFailure(cause);
+      case SSLException _ when cause != null ->
+          new Failure(0, "TLS has failed: " + toFailure(cause).reason());
       default -> new Failure(0, Objects.toString(error.getMessage(), error.toString()));
     };
   }

@@ -11,6 +11,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 
 /**
@@ -41,13 +42,14 @@ public final class S3Store implements AutoCloseable {
     URI target =
         Objects.requireNonNullElseGet(
             config.endpoint(), () -> AwsIdentity.getServiceUrl("s3", identity.region()));
-    ProxyConfiguration proxy = new ProxyVariables(System.getenv()).createConfiguration(target);
+    Function<URI, ProxyConfiguration> selectProxy =
+        new ProxyVariables(System.getenv()).createSelector(target);
     watchdog =
         Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("s3-watchdog").daemon().factory());
     endpoint =
         CompletableFuture.supplyAsync(
-            () -> new S3Endpoint(config, identity, proxy, clock, userAgent), watchdog);
+            () -> new S3Endpoint(config, identity, selectProxy, clock, userAgent), watchdog);
     var _ =
         watchdog.scheduleWithFixedDelay(
             () -> buckets.forEach(S3Bucket::expireOverdueAttempts),

@@ -13,6 +13,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.Epoll;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -51,6 +52,8 @@ class ChunkReceiverTest {
   private final AtomicInteger pipelineCount = new AtomicInteger();
   private final CompletableFuture<Channel> accepted = new CompletableFuture<>();
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private final CompletableFuture<SslCloseCompletionEvent> closeNotification =
+      new CompletableFuture<>();
   private final FragmentingSocket transport = new FragmentingSocket();
 
   @BeforeEach
@@ -100,6 +103,17 @@ class ChunkReceiverTest {
 
     assertThat(failure.get(60, TimeUnit.SECONDS)).isInstanceOf(SSLException.class);
     assertThat(received).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TLSv1.2", "TLSv1.3"})
+  void reportsACloseNotifyWithoutTheEndOfTheConnection(String protocol) throws Exception {
+    Socket client = connectClient(protocol);
+    transport.ignoresShutdown = true;
+
+    client.shutdownOutput();
+
+    assertThat(closeNotification.get(60, TimeUnit.SECONDS).isSuccess()).isTrue();
   }
 
   /** Returns a client whose channel has registered again, as after a WebSocket upgrade. */
@@ -169,10 +183,26 @@ class ChunkReceiverTest {
       pipelineCount.incrementAndGet();
       received.add(ByteBufUtil.getBytes(input));
     }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event instanceof SslCloseCompletionEvent closed) {
+        closeNotification.complete(closed);
+      }
+    }
   }
 
   /** Splits each write at random, also inside the header of a TLS record. */
   private final class FragmentingSocket extends Socket {
+    boolean ignoresShutdown;
+
+    @Override
+    public void shutdownOutput() throws IOException {
+      if (!ignoresShutdown) {
+        super.shutdownOutput();
+      }
+    }
+
     @Override
     public OutputStream getOutputStream() throws IOException {
       return new FilterOutputStream(super.getOutputStream()) {

@@ -43,4 +43,18 @@ class ProxyVariablesTest {
     assertThat(proxy.port()).isEqualTo(3128);
     assertThat(proxy.username() + " " + proxy.password()).isEqualTo("user p@ss");
   }
+
+  @Test
+  void excludesTheHostOfTheBucket() {
+    var variables =
+        new ProxyVariables(
+            Map.of(
+                "https_proxy", "proxy.test:3128", "no_proxy", "boards.s3.eu-west-1.amazonaws.com"));
+    var selectProxy = variables.createSelector(URI.create("https://s3.eu-west-1.amazonaws.com"));
+
+    assertThat(selectProxy.apply(URI.create("https://boards.s3.eu-west-1.amazonaws.com")).host())
+        .isNull();
+    assertThat(selectProxy.apply(URI.create("https://other.s3.eu-west-1.amazonaws.com")).host())
+        .isEqualTo("proxy.test");
+  }
 }

@@ -3,15 +3,19 @@ package dev.tenure.node.s3;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.node.clock.StoreClock;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import java.net.URI;
+import java.security.cert.CertificateException;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.Map;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -49,7 +53,7 @@ class S3EndpointTest {
         new S3Endpoint(
             S3Config.createWithKey("s3://" + bucket, endpointUrl, "id", "secret"),
             new AwsIdentity(() -> credentials, Region.of(region)),
-            ProxyConfiguration.builder().useEnvironmentVariableValues(false).build(),
+            _ -> ProxyConfiguration.builder().useEnvironmentVariableValues(false).build(),
             new StoreClock(),
             "test");
 
@@ -63,6 +67,40 @@ class S3EndpointTest {
     assertThat(second.uri())
         .endsWith("?prefix=gr%C3%B6%C3%9Fe%20~%2A&versionId=a%2Bb%2Fc%3D&versions=");
     assertSignature(second, expectedUrl.resolve(second.uri()), region);
+  }
+
+  @Test
+  void followsTheDualStackSetting() {
+    System.setProperty("aws.useDualstackEndpoint", "true");
+    try {
+      var endpoint =
+          new S3Endpoint(
+              S3Config.createWithKey("s3://bucket", null, "id", "secret"),
+              new AwsIdentity(() -> credentials, Region.EU_WEST_1),
+              _ -> ProxyConfiguration.builder().useEnvironmentVariableValues(false).build(),
+              new StoreClock(),
+              "test");
+
+      assertThat(
+              endpoint
+                  .createRequest(HttpMethod.PUT, "key", Map.of(), HEADERS, BODY)
+                  .headers()
+                  .get("host"))
+          .isEqualTo("bucket.s3.dualstack.eu-west-1.amazonaws.com");
+    } finally {
+      System.clearProperty("aws.useDualstackEndpoint");
+    }
+  }
+
+  @Test
+  void namesTheCauseOfAFailedHandshake() {
+    var error =
+        new SSLHandshakeException(
+            "General OpenSslEngine problem",
+            new CertificateException("No name matching store.test found"));
+
+    assertThat(S3Requests.toFailure(new DecoderException(error)).reason())
+        .contains("No name matching store.test found");
   }
 
   private void assertSignature(HttpRequest actual, URI url, String region) {
