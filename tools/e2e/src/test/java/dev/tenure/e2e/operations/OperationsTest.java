@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -208,6 +209,14 @@ class OperationsTest {
           .isNotEmpty()
           .allSatisfy(name -> assertThat(metrics).as(file).containsPattern("\\b" + name + "\\b"));
     }
+    // An alert sees no increase in the first sample of a series, so each must start at 0.
+    assertThat(
+            Pattern.compile("event=~?\"([^\"]+)\"")
+                .matcher(Files.readString(ROOT.resolve("deploy/prometheus/alerts.yml")))
+                .results()
+                .flatMap(match -> Stream.of(match.group(1).split("\\|", -1))))
+        .isNotEmpty()
+        .allSatisfy(event -> assertThat(metrics).containsPattern("event=\"" + event + "\""));
   }
 
   private CommandResult runOnNode(String command, LocalNode node) {
