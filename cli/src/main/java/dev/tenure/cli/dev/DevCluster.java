@@ -6,6 +6,7 @@ import static dev.tenure.cli.dev.DevLayout.formatUrl;
 import dev.tenure.harness.cluster.LoopbackHttp;
 import dev.tenure.node.admin.AdminBackend.DeployResult;
 import dev.tenure.node.common.OperatorException;
+import dev.tenure.node.config.NodeAdminPort;
 import dev.tenure.node.disk.DataDirectory;
 import dev.tenure.node.disk.FileOperations;
 import java.io.IOException;
@@ -37,6 +38,7 @@ final class DevCluster {
   private static final double HEAP_PERCENTAGE = 50;
 
   private final DevLayout layout;
+  private final List<String> nodeOptions;
   private final Map<String, String> environment = new TreeMap<>();
   private final ChildProcess emulator;
   private final Map<DevLayout.Node, ChildProcess> nodes = new LinkedHashMap<>();
@@ -46,6 +48,7 @@ final class DevCluster {
   DevCluster(DevLayout layout, Path launcher, Path applicationJar, List<String> nodeOptions)
       throws IOException {
     this.layout = layout;
+    this.nodeOptions = List.copyOf(nodeOptions);
     environment.put("AWS_ACCESS_KEY_ID", "tenure-dev");
     environment.put("AWS_SECRET_ACCESS_KEY", "tenure-dev-secret");
     environment.put("AWS_REGION", "us-east-1");
@@ -138,11 +141,17 @@ final class DevCluster {
 
   /** Makes the running nodes load their bundle again, and gives up at the first that refuses. */
   void deployBundle(PrintWriter output) {
+    String[] headers =
+        NodeAdminPort.parse(nodeOptions, System.getenv())
+            .token()
+            .readToken()
+            .map(token -> new String[] {"Authorization", "Bearer " + token})
+            .orElseGet(() -> new String[0]);
     for (var node : nodes.entrySet()) {
       if (node.getValue().isRunning()) {
         URI url = formatUrl(node.getKey().adminPort()).resolve(DeployResult.PATH);
         try {
-          LoopbackHttp.sendExpectingSuccess("POST", url, "");
+          LoopbackHttp.sendExpectingSuccess("POST", url, "", headers);
         } catch (IllegalStateException | UncheckedIOException e) {
           output.println(e.getMessage() + "\nThe previous version is still running.");
           return;

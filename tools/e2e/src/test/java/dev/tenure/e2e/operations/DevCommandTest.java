@@ -125,6 +125,24 @@ class DevCommandTest {
     }
   }
 
+  @Test
+  void deploysAChangedProjectToNodesWithAnAdminToken() throws IOException {
+    applicationJar = Files.createDirectory(directory.resolve("project"));
+    Files.writeString(
+        applicationJar.resolve("wrangler.jsonc"),
+        """
+        {"main": "index.js", "durable_objects": {"bindings": [{"name": "A", "class_name": "A"}]}}
+        """);
+    String source = "export class A {}; export default { fetch: () => new Response('%s') };";
+    Files.writeString(applicationJar.resolve("index.js"), source.formatted("first"));
+    startDev(1, "--", "--admin-token", "0123456789abcdef");
+    URI url = URI.create(readClusterFile().at("/nodes/0/url").asString());
+
+    Files.writeString(applicationJar.resolve("index.js"), source.formatted("second"));
+
+    Polling.waitUntil("the change is deployed", TIMEOUT, () -> fetchVersion(url).equals("second"));
+  }
+
   private void incrementCounter(ObjectConnection board) {
     byte[] message = BoardMessages.encode(BoardMessages.INCREMENT_COUNTER, "votes", new byte[0]);
     assertThat(board.send(message).join().payload())
@@ -148,7 +166,7 @@ class DevCommandTest {
     Files.move(newJar, applicationJar, StandardCopyOption.ATOMIC_MOVE);
   }
 
-  private Process startDev(int nodeCount) throws IOException {
+  private Process startDev(int nodeCount, String... arguments) throws IOException {
     var builder =
         new ProcessBuilder(
             installation.getLauncher().toString(),
@@ -157,6 +175,7 @@ class DevCommandTest {
             "--data-dir=" + directory,
             "--base-port=" + basePort,
             "--app=" + applicationJar);
+    builder.command().addAll(List.of(arguments));
     builder.environment().put("TENURE_JAVA_OPTS", ClusterOptions.SMALL_JAVA_OPTIONS);
     Process dev = startProcess(builder);
     Polling.waitUntil(

@@ -44,8 +44,9 @@ public final class LoopbackHttp {
   }
 
   /** Returns the body, or throws unless the status is 2xx. */
-  public static String sendExpectingSuccess(String method, URI uri, String body) {
-    HttpResponse<String> response = send(method, uri, body);
+  public static String sendExpectingSuccess(
+      String method, URI uri, String body, String... headers) {
+    HttpResponse<String> response = send(method, uri, body, headers);
     if (response.statusCode() / 100 != 2) {
       throw new IllegalStateException(
           "%s %s answered %d: %s".formatted(method, uri, response.statusCode(), response.body()));
