@@ -71,6 +71,7 @@ public final class Node implements AdminBackend {
   private final Gateway gateway;
   private final HostPort peerAddress;
   private final CompletableFuture<String> shutdownRequest = new CompletableFuture<>();
+  private volatile boolean hasFailed;
   private final CompletableFuture<DrainResult> drainResult = new CompletableFuture<>();
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
   private volatile @Nullable Running running;
@@ -95,7 +96,7 @@ public final class Node implements AdminBackend {
                 config.getApplicationEnvironment(),
                 config.createWorkerConfig(),
                 adapters.loops().shards());
-        jar = script.start(memory);
+        jar = script.start(memory, this::shutDownAsFailed);
       } else {
         script = null;
         jar = ApplicationJar.load(path, config.getApplicationEnvironment());
@@ -236,6 +237,13 @@ public final class Node implements AdminBackend {
     stopped.complete(false);
   }
 
+  /** Hands the objects over, and exits with a code that makes a supervisor start the node again. */
+  private void shutDownAsFailed(String cause) {
+    LOG.error("Stopping: {}", cause);
+    hasFailed = true;
+    requestShutdown(cause);
+  }
+
   /** Starts the clean shutdown, unless it has started already. {@code cause} is logged. */
   public void requestShutdown(String cause) {
     if (!stopped.isDone()) {
@@ -243,9 +251,9 @@ public final class Node implements AdminBackend {
     }
   }
 
-  /** Returns whether the shutdown was clean, so that the disk may be discarded. */
+  /** Returns whether the shutdown was requested and clean, so that the disk may be discarded. */
   public boolean waitUntilStopped() {
-    return stopped.join();
+    return stopped.join() && !hasFailed;
   }
 
   private void shutDown(Running started, AdminServer admin, String cause) {

@@ -4,12 +4,10 @@ import dev.tenure.core.port.Scheduler;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.disk.FileOperations;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
@@ -19,21 +17,20 @@ import org.slf4j.LoggerFactory;
 record CodeVersion(String digest, Path directory, List<ShardWorker> workers) {
   private static final Logger LOG = LoggerFactory.getLogger(CodeVersion.class);
 
-  /**
-   * Writes the code to the directory of {@code config}, and waits until all workers have loaded it.
-   */
+  /** Writes {@code files}, and waits until all workers have loaded it. */
   static CodeVersion start(
-      Bundle.Code code,
+      String digest,
+      CodeFiles files,
       WorkerConfig config,
       List<? extends Scheduler> shards,
       ShardWorker.Invoker invoker)
       throws IOException {
-    writeFiles(code.files(), config.directory());
+    files.writeFiles();
     var workers = new ArrayList<ShardWorker>();
     for (Scheduler shard : shards) {
-      workers.add(new ShardWorker(config, workers.size(), shard, invoker));
+      workers.add(new ShardWorker(config, files, workers.size(), shard, invoker));
     }
-    var version = new CodeVersion(code.digest(), config.directory(), List.copyOf(workers));
+    var version = new CodeVersion(digest, files.getDirectory(), List.copyOf(workers));
     try {
       workers.stream().map(ShardWorker::start).toList().forEach(CompletableFuture::join);
     } catch (CompletionException e) {
@@ -71,18 +68,6 @@ record CodeVersion(String digest, Path directory, List<ShardWorker> workers) {
       FileOperations.deleteRecursively(directory);
     } catch (IOException e) {
       LOG.warn("Cannot delete {}", directory, e);
-    }
-  }
-
-  private static void writeFiles(Map<String, byte[]> files, Path directory) throws IOException {
-    FileOperations.createDirectories(directory);
-    for (Map.Entry<String, byte[]> entry : files.entrySet()) {
-      Path file = directory.resolve(entry.getKey()).normalize();
-      if (!file.startsWith(directory)) {
-        throw new IOException("the bundle has a file outside its root: " + entry.getKey());
-      }
-      Files.createDirectories(file.getParent());
-      Files.write(file, entry.getValue());
     }
   }
 }

@@ -17,7 +17,6 @@ import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.session.routing.Router;
 import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.node.app.ApplicationJar;
-import dev.tenure.node.disk.FileOperations;
 import dev.tenure.node.loop.ThreadClass;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
@@ -78,11 +77,16 @@ public final class ScriptApplication {
     this.shards = shards;
   }
 
-  /** Makes the first deploy, and counts the workers in {@code memory} from then on. */
-  public ApplicationJar start(MemoryBudget memory) throws IOException {
-    FileOperations.deleteRecursively(config.directory());
+  /**
+   * Makes the first deploy, and counts the workers in {@code memory} from then on. {@code
+   * onUnusable} gets the cause if a worker does not start again.
+   */
+  public ApplicationJar start(MemoryBudget memory, Consumer<String> onUnusable) throws IOException {
     deploy();
     ThreadClass.BACKGROUND.createThread("worker-memory", () -> countMemory(memory)).start();
+    ThreadClass.BACKGROUND
+        .createThread("worker-supervisor", () -> superviseWorkers(onUnusable))
+        .start();
     return getArchive();
   }
 
@@ -101,6 +105,9 @@ public final class ScriptApplication {
               }
               return createDefinitions(bundles[0].base());
             });
+    if (previous == null) {
+      CodeFiles.adoptDirectories(config.directory(), bundles[0].listVersions());
+    }
     Map<String, CodeVersion> oldVersions =
         previous == null ? Map.of() : previous.versionsByDigest();
     var versions = new HashMap<>(oldVersions);
@@ -158,9 +165,14 @@ public final class ScriptApplication {
   }
 
   private CodeVersion startVersion(Bundle.Code code) throws IOException {
-    Path directory = config.directory().resolve(String.valueOf(++startedVersionCount));
+    var files = new CodeFiles(config.directory(), ++startedVersionCount, code);
     CodeVersion version =
-        CodeVersion.start(code, config.withDirectory(directory), shards, this::invokeObject);
+        CodeVersion.start(
+            code.digest(),
+            files,
+            config.withDirectory(files.getDirectory()),
+            shards,
+            this::invokeObject);
     runningVersions.add(version);
     return version;
   }
@@ -222,6 +234,17 @@ public final class ScriptApplication {
             () ->
                 router.submitRequest(
                     objectId, objectKey, request, (outcome, _) -> callback.accept(outcome)));
+  }
+
+  private void superviseWorkers(Consumer<String> onUnusable) {
+    var supervisor = new WorkerSupervisor(config.timeout(), onUnusable);
+    while (true) {
+      supervisor.tick(
+          getDeployment().versionsByDigest().values().stream()
+              .flatMap(version -> version.workers().stream())
+              .toList());
+      LockSupport.parkNanos(WorkerSupervisor.TICK.toNanos());
+    }
   }
 
   private void countMemory(MemoryBudget memory) {

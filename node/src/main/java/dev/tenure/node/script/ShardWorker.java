@@ -35,7 +35,7 @@ import tools.jackson.databind.JsonNode;
  * <p>Invariant: every instance and every call belongs to the current process. Thread: the shard,
  * except where a method says otherwise.
  */
-final class ShardWorker implements ScriptHost {
+final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
   private static final Logger LOG = LoggerFactory.getLogger(ShardWorker.class);
   private static final Duration START_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
@@ -64,6 +64,7 @@ final class ShardWorker implements ScriptHost {
   record Answer(JsonNode message, Frame frame) {}
 
   private final WorkerConfig config;
+  private final CodeFiles files;
   private final String name;
   private final Scheduler scheduler;
   private final Invoker invoker;
@@ -83,8 +84,10 @@ final class ShardWorker implements ScriptHost {
   private long stateBytes;
   private long limitBytes;
 
-  ShardWorker(WorkerConfig config, int shardIndex, Scheduler scheduler, Invoker invoker) {
+  ShardWorker(
+      WorkerConfig config, CodeFiles files, int shardIndex, Scheduler scheduler, Invoker invoker) {
     this.config = config;
+    this.files = files;
     this.name = "worker-" + shardIndex;
     this.scheduler = scheduler;
     this.invoker = invoker;
@@ -171,6 +174,23 @@ final class ShardWorker implements ScriptHost {
     return answer;
   }
 
+  /** A read from no instance is a message that the workers of every release answer at once. */
+  @Override
+  public CompletableFuture<?> sendPing() {
+    return call("read", frame -> frame.getJson().writeNumberProperty("g", 0));
+  }
+
+  @Override
+  public void killProcess(String reason) {
+    scheduler.execute(
+        () -> {
+          WorkerProcess current = process;
+          if (current != null && isReady) {
+            current.kill(reason);
+          }
+        });
+  }
+
   @Override
   public Instance activate(
       ObjectId objectId, StateSnapshot state, List<ScriptEvent.Socket> sockets, Listener listener) {
@@ -221,7 +241,13 @@ final class ShardWorker implements ScriptHost {
     }
     var started =
         new WorkerProcess(
-            config, name, this::decodeFrame, exit -> scheduler.execute(() -> handleExit(exit)));
+            config,
+            files,
+            name,
+            this::decodeFrame,
+            exit -> scheduler.execute(() -> handleExit(exit)));
+    // The reader needs the field for the answer to this message.
+    process = started;
     started.send(
         List.of(
             frame -> {
@@ -233,7 +259,6 @@ final class ShardWorker implements ScriptHost {
                   .writeEndObject();
               return true;
             }));
-    process = started;
     limitBytes = config.maxMemoryBytes();
     scheduler.schedule(
         START_TIMEOUT.toNanos(),

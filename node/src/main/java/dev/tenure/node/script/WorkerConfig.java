@@ -7,7 +7,7 @@ import java.util.Map;
 /**
  * The settings of a node's workers.
  *
- * @param directory holds the bundle's files, and is replaced at each start
+ * @param directory holds the bundle's files
  * @param timeout for one uninterrupted run of the application's code
  * @param maxMemoryBytes the resident memory of one worker, less what the others hold
  * @param assuredMemoryBytes what a worker may use whatever the others hold

@@ -57,6 +57,7 @@ final class WorkerProcess {
   record Exit(String message, long guiltyGeneration) {}
 
   private final WorkerConfig config;
+  private final CodeFiles files;
   private final String name;
   private final BlockingQueue<List<Output>> batches = new LinkedBlockingQueue<>();
   private final CompletableFuture<Boolean> outputEnd = new CompletableFuture<>();
@@ -66,8 +67,14 @@ final class WorkerProcess {
   private volatile long idleBytes = NOT_READY;
 
   /** {@code onFrame} and then {@code onExit} run on the reader. */
-  WorkerProcess(WorkerConfig config, String name, Consumer<Frame> onFrame, Consumer<Exit> onExit) {
+  WorkerProcess(
+      WorkerConfig config,
+      CodeFiles files,
+      String name,
+      Consumer<Frame> onFrame,
+      Consumer<Exit> onExit) {
     this.config = config;
+    this.files = files;
     this.name = name;
     ThreadClass.LATENCY_CRITICAL
         .createThread(name + "-reader", () -> onExit.accept(runUntilExit(onFrame)))
@@ -136,12 +143,14 @@ final class WorkerProcess {
 
   /** The path of a socket is limited to about 100 bytes, so the worker gets a link to it. */
   private SocketChannel startProcess() throws IOException {
+    files.writeFiles();
     Path socketDirectory = Files.createTempDirectory("tenure-");
     Path socket = socketDirectory.resolve("socket");
     Path link = config.directory().resolve(name);
     try (var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
       server.bind(UnixDomainSocketAddress.of(socket));
       Files.deleteIfExists(getFaultFile());
+      Files.deleteIfExists(link);
       Files.createSymbolicLink(link, socket);
       // The watchdog names the guilty object, so its limit has to come before that of the heap.
       String heapOption = "--max-old-space-size=" + 2 * (config.maxMemoryBytes() >> 20);

@@ -479,7 +479,7 @@ class ScriptObjectTest {
             TenureException.class, error -> assertThat(error.getCode()).isEqualTo(code));
   }
 
-  private static List<ProcessHandle> listWorkers(LocalNode node) {
+  static List<ProcessHandle> listWorkers(LocalNode node) {
     return ProcessHandle.of(node.getPid())
         .orElseThrow()
         .children()

@@ -1,0 +1,64 @@
+package dev.tenure.node.script;
+
+import dev.tenure.node.disk.FileOperations;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The files of one version of the code. Intact files are never written again, so that a node starts
+ * on a full disk.
+ *
+ * <p>Thread: any but a shard.
+ */
+final class CodeFiles {
+  private final Path directory;
+  private final Map<String, byte[]> contentByName;
+
+  /** A version may be deployed again while its earlier workers finish, so each has a number. */
+  CodeFiles(Path parent, int number, Bundle.Code code) {
+    this.directory = parent.resolve(code.digest() + "-" + number);
+    this.contentByName = code.files();
+  }
+
+  /**
+   * Deletes what earlier processes have left in {@code parent}, except the files of {@code
+   * versions}, which get their numbers from 1 on.
+   */
+  static void adoptDirectories(Path parent, List<Bundle.Code> versions) throws IOException {
+    FileOperations.createDirectories(parent);
+    List<String> digests = versions.stream().map(Bundle.Code::digest).distinct().toList();
+    try (var listing = Files.list(parent)) {
+      for (Path left : listing.toList()) {
+        int index = digests.indexOf(left.getFileName().toString().replaceFirst("-[0-9]+$", ""));
+        Path adopted = index < 0 ? null : parent.resolve(digests.get(index) + "-" + (index + 1));
+        if (adopted != null && !Files.exists(adopted)) {
+          Files.move(left, adopted);
+        } else if (!left.equals(adopted)) {
+          FileOperations.deleteRecursively(left);
+        }
+      }
+    }
+  }
+
+  Path getDirectory() {
+    return directory;
+  }
+
+  /** Writes each file that is missing or differs. */
+  synchronized void writeFiles() throws IOException {
+    for (Map.Entry<String, byte[]> entry : contentByName.entrySet()) {
+      Path file = directory.resolve(entry.getKey()).normalize();
+      if (!file.startsWith(directory)) {
+        throw new IOException("the bundle has a file outside its root: " + entry.getKey());
+      }
+      if (!Files.exists(file) || !Arrays.equals(Files.readAllBytes(file), entry.getValue())) {
+        Files.createDirectories(file.getParent());
+        Files.write(file, entry.getValue());
+      }
+    }
+  }
+}
