@@ -58,7 +58,7 @@ The first prediction of the heir ignored whether a member can host. One of 3,000
 
 ## What is weaker
 
-If the bucket loses a head while its heir has also crashed before the claim, no witness links the two epochs. `repair` then keeps the heir's writes as salvage, and does not append them.
+If the bucket loses a head while its heir has also crashed before the claim, no witness links the two epochs. `repair` then kept the heir's writes as salvage, until [the drain stored that link](../bugs/repair-omitted-the-writes-of-an-heir.md).
 
 ## Checks
 

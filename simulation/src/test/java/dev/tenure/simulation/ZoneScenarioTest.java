@@ -163,6 +163,24 @@ class ZoneScenarioTest {
   }
 
   @Test
+  void requiresTwoZonesInAProcessThatStartsBeforeTheOtherZoneHasRejoined() {
+    SimulatedNode otherZone = addNodes("zone-0", "zone-1").getLast();
+    otherZone.suspend(true);
+    cluster.waitUntil("its log is drained", () -> cluster.getEventCount("log_drained") == 1);
+    cluster.runFor(Duration.ofSeconds(1));
+    for (SimulatedNode node : listOwnZone()) {
+      node.kill();
+      node.start();
+    }
+    cluster.runFor(Duration.ofSeconds(3));
+    cluster.writeAndWaitForAck(OBJECT_ID, owner);
+
+    disconnectOwnZoneFromBucket();
+
+    assertThat(writeFor(Duration.ofSeconds(3))).isEmpty();
+  }
+
+  @Test
   void requiresTwoZonesWhileTheThirdRestarts() {
     List<SimulatedNode> followers = addNodes("zone-0", "zone-1", "zone-2");
     followers.getLast().shutDown(() -> {});

@@ -19,7 +19,6 @@ import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.objects.BucketAccess;
 import dev.tenure.simulation.port.BucketStore;
-import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -162,7 +161,6 @@ class DrainSalvageTest extends DamageFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "the salvage after a deletion in the same log")
   void keepsNothingFromBeforeADeletionAndAnImportWithoutAWitness() {
     List<Position> positions = writeAroundDeletionAndImport();
 
@@ -180,15 +178,10 @@ class DrainSalvageTest extends DamageFixture {
 
     killOwnerAndDrain(Map.of(), hasWitness ? HEAD_KEY : HeadWitness.PREFIX);
 
-    if (hasWitness) {
-      assertThat(listSalvagedPositions()).containsExactly(positions.getLast());
-    } else {
-      assertThat(listSalvagedPositions()).isEqualTo(positions);
-      checkRefusal();
-      checkRepairWithLoss("");
-      checkFailure(new ObjectCommand.ApplySalvage(true, List.of()), "would delete the object");
-      assertThat(objects.get(FIRST, "get").body()).isEmpty();
-    }
+    assertThat(listSalvagedPositions()).containsExactly(positions.getLast());
+    checkRefusal();
+    checkRepairWithLoss("");
+    checkAppliedSalvage(true, "a=1");
   }
 
   /** Returns the position of the first of three writes, of which a restore undoes the second. */

@@ -3,11 +3,14 @@ package dev.tenure.simulation.actor;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.log.segment.SegmentReader;
 import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.Succession;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.object.salvage.LogRepair;
 import dev.tenure.core.storage.history.BucketHistories;
@@ -27,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -191,6 +195,59 @@ public class InheritanceTest extends DamageFixture {
     assertThat(objects.readHead(FIRST).epoch()).isEqualTo(position.epoch());
     assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=12");
     assertThat(objects.readLossReports()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairAppendsTheWritesOfAnHeirThatCrashedBeforeItsClaim(boolean hasOwnerWritten) {
+    if (!hasOwnerWritten) {
+      writeChunk("append a 1;put a 1");
+      objects.get(FIRST, "get");
+      firstLog = objects.readHead(FIRST).owner();
+    }
+    writeAsHeir("append a 2");
+    IncarnationId heirLog = findHeirLog();
+    deleteKeys(HEAD_KEY);
+    restartAll();
+    setHeadsWritable(true);
+    waitForDrain(firstLog);
+    waitForDrain(heirLog);
+
+    checkCompleteRepair(hasOwnerWritten ? "a=12" : "a=12 p=0");
+  }
+
+  @Test
+  void firesAlarmsBesideAnHeirWhoseLogWaitsForDisks() {
+    for (int index = 0; index < 3; index++) {
+      objects.fleet.addNode("zone-" + index);
+    }
+    objects.runFor(Duration.ofMinutes(1));
+    SimulatedNode owner = objects.findOwner(FIRST);
+    IncarnationId log = owner.getLogStatus().incarnation();
+    List<ObjectId> ids =
+        IntStream.range(0, 60)
+            .mapToObj(index -> new ObjectId("test", "alarm-" + index))
+            .filter(id -> objects.findOwner(id).equals(owner))
+            .toList();
+    ids.forEach(id -> objects.post(id, "alarm later 5"));
+    owner.kill();
+    objects.waitUntil("the log is closed", () -> readLease(log).isClosed());
+    SimulatedNode heir = objects.fleet.getRunningNodes().getFirst();
+    List<SimulatedNode> killed = new ArrayList<>(objects.fleet.getFollowers(heir));
+    killed.add(heir);
+    List<IncarnationId> killedLogs =
+        killed.stream().map(node -> node.getLogStatus().incarnation()).toList();
+    Succession succession = readLease(log).getSuccession();
+
+    killed.forEach(SimulatedNode::kill);
+    objects.runFor(Duration.ofMinutes(2));
+
+    assertThat(readLease(log).state()).isEqualTo(Lease.State.CLOSED);
+    assertThat(ids)
+        .filteredOn(
+            id -> !killedLogs.contains(succession.findHeirLog(ObjectKey.of(id), 0).incarnation()))
+        .isNotEmpty()
+        .allMatch(id -> objects.readHead(id).getLastPosition().sequence() > 1, "the alarm has run");
   }
 
   @Test

@@ -132,6 +132,13 @@ public final class Membership {
     return otherZoneSeenNanos != null;
   }
 
+  /** Whether the active members are all in one zone, which is not {@code zone}. */
+  public boolean isSecondZone(String zone) {
+    List<String> zones =
+        activeMembers.stream().map(member -> member.peer().zone()).distinct().toList();
+    return zones.size() == 1 && !zones.contains(zone);
+  }
+
   /** Returns {@code members}, which are in disk id order, starting at this node's disk. */
   public List<Member> rotateToSuccessors(List<Member> members) {
     UUID diskId = context.localPeer().diskId();

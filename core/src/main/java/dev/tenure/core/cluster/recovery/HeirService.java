@@ -153,9 +153,9 @@ public final class HeirService {
   /**
    * Does this node's part in the succession of {@code closed}.
    *
-   * @return whether each heir has finished or has a closed log, so that the drain may start
+   * @return the heirs that have not finished, and whose log is not known to be closed
    */
-  boolean advanceSuccession(Lease closed) {
+  List<IncarnationId> advanceSuccession(Lease closed) {
     List<IncarnationId> heirs = closed.getSuccession().listUnfinishedHeirs();
     IncarnationId local = servingIncarnation;
     if (local != null && heirs.contains(local)) {
@@ -163,16 +163,25 @@ public final class HeirService {
         consumer.finishInheritance(
             closed.incarnation(), local, () -> recordFinish(closed.incarnation(), local));
       }
-      return false;
+      return heirs;
     }
-    for (IncarnationId heir : heirs) {
-      Observation known = context.leases().find(heir);
-      if (known == null || !known.getLease().isClosed()) {
-        context.leases().readIfOlderThan(heir, cluster.config().getRenewalIntervalNanos());
-        return false;
-      }
-    }
-    return true;
+    List<IncarnationId> openHeirs = heirs.stream().filter(heir -> !isKnownClosed(heir)).toList();
+    // Reading one active lease at a time keeps the requests constant, however many heirs there are.
+    openHeirs.stream()
+        .filter(heir -> !context.leases().isKnownRevoked(heir))
+        .findFirst()
+        .ifPresent(this::pollLease);
+    openHeirs.stream().filter(context.leases()::isKnownRevoked).forEach(this::pollLease);
+    return openHeirs;
+  }
+
+  private boolean isKnownClosed(IncarnationId heir) {
+    Observation known = context.leases().find(heir);
+    return known != null && known.getLease().isClosed();
+  }
+
+  private void pollLease(IncarnationId heir) {
+    context.leases().readIfOlderThan(heir, cluster.config().getRenewalIntervalNanos());
   }
 
   private void recordFinish(IncarnationId log, IncarnationId heir) {

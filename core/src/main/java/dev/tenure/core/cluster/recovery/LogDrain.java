@@ -5,6 +5,7 @@ import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.LogConsumer;
 import dev.tenure.core.cluster.lease.Lease;
+import dev.tenure.core.cluster.lease.LeaseDirectory.Observation;
 import dev.tenure.core.cluster.lease.StoredLease;
 import dev.tenure.core.cluster.membership.MemberKeys;
 import dev.tenure.core.log.EntryRun;
@@ -12,11 +13,13 @@ import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.Succession.HeirLog;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.wire.MalformedDataException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,11 +53,26 @@ final class LogDrain {
       deleteSegments();
       return;
     }
-    drainObjects(tails, consumer, Long.MIN_VALUE);
+    drainObjects(tails, consumer, _ -> true, Long.MIN_VALUE, () -> markDrained(tails, consumer));
+  }
+
+  /** Drains the objects that none of {@code openHeirs} may run, and leaves the lease CLOSED. */
+  void drainBeside(List<IncarnationId> openHeirs, TailService tails, LogConsumer consumer) {
+    Predicate<ObjectKey> isSelected =
+        key -> {
+          HeirLog heirLog = lease.getSuccession().findHeirLog(key, 0);
+          return heirLog == null || !openHeirs.contains(heirLog.incarnation());
+        };
+    drainObjects(tails, consumer, isSelected, Long.MIN_VALUE, onDone);
   }
 
   /** Drains the objects from {@code firstHash} on, one loaded part of the log at a time. */
-  private void drainObjects(TailService tails, LogConsumer consumer, long firstHash) {
+  private void drainObjects(
+      TailService tails,
+      LogConsumer consumer,
+      Predicate<ObjectKey> isSelected,
+      long firstHash,
+      Runnable onDrained) {
     tails.loadIndex(
         lease,
         firstHash,
@@ -62,8 +80,8 @@ final class LogDrain {
           long lastHash = loaded.lastHash();
           Runnable next =
               lastHash == Long.MAX_VALUE
-                  ? () -> markDrained(tails, consumer)
-                  : () -> drainObjects(tails, consumer, lastHash + 1);
+                  ? onDrained
+                  : () -> drainObjects(tails, consumer, isSelected, lastHash + 1, onDrained);
           cluster
               .scheduler()
               .runInBackground(
@@ -71,7 +89,8 @@ final class LogDrain {
                     Map<ObjectKey, List<Position>> positions = loaded.index().getEpochEnds();
                     positions.putAll(loaded.oversizedEpochEnds());
                     return positions.entrySet().stream()
-                        .filter(entry -> !entry.getKey().isStopKey())
+                        .filter(
+                            entry -> !entry.getKey().isStopKey() && isSelected.test(entry.getKey()))
                         .map(
                             entry -> new LogConsumer.LoggedObject(entry.getKey(), entry.getValue()))
                         .filter(
@@ -130,7 +149,24 @@ final class LogDrain {
         LongStream.rangeClosed(closure.fenceSlot(), closure.finalSlot()).boxed().toList(),
         MAX_CONCURRENT_DELETES,
         this::readFence,
-        () -> cluster.cleanupBucket().delete(MemberKeys.getKey(lease.getMember()), onDone));
+        this::deleteMemberKey);
+  }
+
+  /**
+   * A revoked node may be about to rejoin. Until then, only its key tells a starting process that
+   * the fleet has a second zone (R1). A later drain deletes it.
+   */
+  private void deleteMemberKey() {
+    Observation known = context.leases().find(lease.incarnation());
+    if (known != null
+        && cluster.getNowNanos() - known.revocationSeenNanos()
+            < cluster.config().getRevocationNanos()
+        && !lease.owner().equals(cluster.localPeer())
+        && context.membership().isSecondZone(lease.owner().zone())) {
+      onDone.run();
+    } else {
+      cluster.cleanupBucket().delete(MemberKeys.getKey(lease.getMember()), onDone);
+    }
   }
 
   private void readFence(long slot, Runnable onEmptied) {

@@ -52,6 +52,7 @@ final class TrackedLog {
   private Step drain = Step.PENDING;
   private Step salvage = Step.PENDING;
   private long salvagedOffset = Long.MAX_VALUE;
+  private int skippedHeirCount = Integer.MAX_VALUE;
   private long trackedUntilNanos;
   private boolean isForbiddingHeirs;
 
@@ -225,7 +226,9 @@ final class TrackedLog {
     List<Consumer<Cluster.Resolution>> callbacks = List.copyOf(waiters);
     waiters.clear();
     callbacks.forEach(waiter -> waiter.accept(describeClosure(known)));
-    if (!drained && !heirs.advanceSuccession(lease)) {
+    List<IncarnationId> openHeirs = drained ? List.of() : heirs.advanceSuccession(lease);
+    if (!openHeirs.isEmpty()) {
+      drainBesideHeirs(known, openHeirs);
       return;
     }
     // Waiting clients activate their objects before the drain competes with them.
@@ -241,6 +244,24 @@ final class TrackedLog {
         && isTurnDue(known, firstDelayNanos, standbyDelayNanos)) {
       drain = Step.RUNNING;
       new LogDrain(context, known.stored(), this::handleDrainDone).start(tails, consumer);
+    }
+  }
+
+  /**
+   * The recovery of an heir may wait minutes for a disk. Only a drain writes the wake-up entries of
+   * the other objects' tails.
+   */
+  private void drainBesideHeirs(Observation known, List<IncarnationId> openHeirs) {
+    long delayNanos = cluster.config().getRevocationNanos() / 4;
+    if (drain == Step.PENDING
+        && openHeirs.size()
+            < Math.min(skippedHeirCount, known.getLease().getSuccession().heirs().size())
+        && isTurnDue(known, delayNanos, delayNanos * (hasCopy() ? 1 : 2))) {
+      drain = Step.RUNNING;
+      skippedHeirCount = openHeirs.size();
+      cluster.events().recordEvent("log_drained_beside_heir");
+      new LogDrain(context, known.stored(), () -> drain = Step.PENDING)
+          .drainBeside(openHeirs, tails, consumer);
     }
   }
 

@@ -233,23 +233,8 @@ public final class LogDrainer {
       }
       hasSalvaged = true;
       // A head that is put back meanwhile may be claimed, and then needs its tail.
-      Runnable finish = () -> runIfUnchanged(stored, onDone);
-      reporter.reportMissingWrite(
-          head,
-          missingEnds.getLast(),
-          incarnation,
-          () ->
-              Countdown.runAll(
-                  missingEnds,
-                  1,
-                  (end, onSalvaged) -> salvageEpoch(head, end, onSalvaged),
-                  finish));
-    }
-
-    private void salvageEpoch(Head head, Position end, Runnable onSalvaged) {
-      Position surviving = Objects.requireNonNull(head.findUnexplainedLoss(end));
-      long sequence = surviving.epoch() == end.epoch() ? surviving.sequence() : 0;
-      reporter.salvageTail(incarnation, new Position(end.epoch(), sequence), onSalvaged);
+      reporter.salvageMissingRecords(
+          head, incarnation, missingEnds, () -> runIfUnchanged(stored, onDone));
     }
 
     private void retryLater(String reason) {

@@ -1,18 +1,24 @@
 package dev.tenure.core.object.ownership;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
+import dev.tenure.core.model.Succession.HeirLog;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadStatus;
+import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.core.storage.state.WriteRecord;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,7 +73,7 @@ public final class LossReporter {
    *
    * @param log the closed log that has the write, or null if an image shows it
    */
-  public void reportMissingWrite(
+  void reportMissingWrite(
       Head head, Position position, @Nullable IncarnationId log, Runnable onStored) {
     String evidence = log == null ? "an image" : "log " + log;
     Position surviving =
@@ -88,12 +94,92 @@ public final class LossReporter {
             host.scheduler(), () -> host.salvageStore().storeRecords(objectKey, records, onStored));
   }
 
-  /** Salvages the records of the closed {@code log} that follow {@code after} in its epoch. */
-  public void salvageTail(IncarnationId log, Position after, Runnable onStored) {
-    salvagePage(log, after, SALVAGE_PAGE_BYTES, onStored);
+  /**
+   * Reports and salvages the records of the closed {@code log} that {@code head} lacks, except
+   * those before a completed deletion.
+   *
+   * @param missingEnds the last position of each epoch that has such records, in ascending order
+   */
+  public void salvageMissingRecords(
+      Head head, IncarnationId log, List<Position> missingEnds, Runnable onStored) {
+    var epochs = new LinkedHashMap<Long, LoggedEpoch>();
+    BiConsumer<List<byte[]>, Runnable> summarizePage =
+        (records, next) ->
+            host.scheduler()
+                .runInBackground(
+                    () -> LoggedEpoch.summarizeRecords(records),
+                    page -> {
+                      epochs.merge(page.last().epoch(), page, LoggedEpoch::appendPage);
+                      next.run();
+                    });
+    Runnable salvage =
+        () -> {
+          long deletedEpoch = LoggedEpoch.findDeletedEpoch(List.copyOf(epochs.values()));
+          Countdown.runAll(
+              missingEnds.stream().filter(end -> end.epoch() > deletedEpoch).toList(),
+              1,
+              (end, next) -> salvageTail(log, findMissingStart(head, end), next),
+              onStored);
+        };
+    Countdown.runAll(
+        missingEnds,
+        1,
+        (end, next) ->
+            visitPages(log, findMissingStart(head, end), SALVAGE_PAGE_BYTES, summarizePage, next),
+        () ->
+            recordInheritance(
+                log, epochs, () -> reportMissingWrite(head, missingEnds.getLast(), log, salvage)));
   }
 
-  private void salvagePage(IncarnationId log, Position after, long maxBytes, Runnable onStored) {
+  private static Position findMissingStart(Head head, Position end) {
+    Position surviving = Objects.requireNonNull(head.findUnexplainedLoss(end));
+    return new Position(end.epoch(), surviving.epoch() == end.epoch() ? surviving.sequence() : 0);
+  }
+
+  /** No head links an heir's epoch to its predecessor before the claim, so a repair needs this. */
+  private void recordInheritance(
+      IncarnationId log, Map<Long, LoggedEpoch> epochs, Runnable onStored) {
+    Consumer<HeadWitness> onWitness =
+        witness -> {
+          IncarnationId owner = witness.owner();
+          if (owner == null || !witness.isFromHead()) {
+            onStored.run();
+            return;
+          }
+          host.cluster()
+              .readSuccession(
+                  owner,
+                  succession -> {
+                    HeirLog heirLog = succession.findHeirLog(objectKey, witness.epoch());
+                    LoggedEpoch inherited =
+                        heirLog != null && heirLog.incarnation().equals(log)
+                            ? epochs.get(heirLog.epoch())
+                            : null;
+                    if (inherited == null) {
+                      onStored.run();
+                    } else {
+                      host.witnesses()
+                          .recordWitness(
+                              objectKey,
+                              witness.extendToHeir(inherited.first(), log),
+                              _ -> onStored.run());
+                    }
+                  });
+        };
+    HeadWitness.read(host.backgroundStore(), objectKey, onWitness);
+  }
+
+  /** Salvages the records of the closed {@code log} that follow {@code after} in its epoch. */
+  void salvageTail(IncarnationId log, Position after, Runnable onStored) {
+    visitPages(log, after, SALVAGE_PAGE_BYTES, this::salvageRecords, onStored);
+  }
+
+  private void visitPages(
+      IncarnationId log,
+      Position after,
+      long maxBytes,
+      BiConsumer<List<byte[]>, Runnable> visitor,
+      Runnable onDone) {
     host.cluster()
         .fetchTail(
             log,
@@ -104,19 +190,13 @@ public final class LossReporter {
               List<byte[]> records = page.records();
               Position end =
                   records.isEmpty() ? after : WriteRecord.peekPosition(records.getLast());
+              long nextBytes = Math.max(SALVAGE_PAGE_BYTES, page.nextRecordBytes());
               Runnable next =
-                  page.isLast()
-                      ? onStored
-                      : () ->
-                          salvagePage(
-                              log,
-                              end,
-                              Math.max(SALVAGE_PAGE_BYTES, page.nextRecordBytes()),
-                              onStored);
+                  page.isLast() ? onDone : () -> visitPages(log, end, nextBytes, visitor, onDone);
               if (records.isEmpty()) {
                 next.run();
               } else {
-                salvageRecords(records, next);
+                visitor.accept(records, next);
               }
             });
   }

@@ -228,7 +228,11 @@ public record HeadWitness(
    * Adds the committed write at {@code position}, which the log of {@code writer} may still hold.
    */
   public HeadWitness extendTo(Position position, @Nullable IncarnationId writer) {
-    boolean startsEpoch = position.epoch() == epoch && lastPosition.epoch() < epoch;
+    return extendTo(position, writer, position.epoch() == epoch && lastPosition.epoch() < epoch);
+  }
+
+  private HeadWitness extendTo(
+      Position position, @Nullable IncarnationId writer, boolean startsEpoch) {
     return new HeadWitness(
         position.epoch(),
         position,
@@ -236,12 +240,25 @@ public record HeadWitness(
         isFromHead() ? baseEpoch : UNKNOWN_EPOCH,
         erasureLimit,
         id,
-        startsEpoch ? epochs.addSuccessor(lastPosition, epoch) : epochs,
+        startsEpoch ? epochs.addSuccessor(lastPosition, position.epoch()) : epochs,
         losses,
         position.epoch() == epoch ? minRevision : 0,
         appliedWorkDigest,
         false,
         position.epoch() == epoch ? firstRevision : 0);
+  }
+
+  /** Adds the write at {@code first}, with which {@code heir} has continued this epoch (R22). */
+  public HeadWitness extendToHeir(Position first, IncarnationId heir) {
+    long lastSequence = first.sequence() - 1;
+    if (lastSequence < lastPosition.sequence()) {
+      return this;
+    }
+    HeadWitness inherited =
+        lastSequence == lastPosition.sequence()
+            ? this
+            : extendTo(new Position(epoch, lastSequence), owner);
+    return inherited.extendTo(first, heir, true);
   }
 
   /**

@@ -1,0 +1,10 @@
+# An heir's stuck recovery blocked the alarms of a complete log
+
+- **Found by** an independent test on real processes.
+- **Symptom.** A log closed as complete, and one of its heirs was killed with a follower. No alarm of that log fired until the heir's recovery ended, also of objects with another heir.
+- **Cause.** The drain waited for all heirs, and only a takeover or the drain writes the wake-up entry of a tail.
+- **Fix.** After a quarter of a revocation timeout, a drain visits the objects of the other heirs, and leaves the lease CLOSED.
+- **What remains.** The stuck heir's share waits for its log, like its own objects. It may have confirmed their writes on the missing disks, and nothing else would show that.
+  A marker in the bucket before an heir's first start would help only if no client asked for any of its objects, and would cost every failover a request and a stored format. Not built.
+- **Cost.** Nodes that stand by repeat that pass, at two reads for each object, because nothing records it.
+- **Test.** `InheritanceTest.firesAlarmsBesideAnHeirWhoseLogWaitsForDisks`.
