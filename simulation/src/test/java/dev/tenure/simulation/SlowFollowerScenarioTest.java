@@ -16,7 +16,10 @@ import org.junit.jupiter.api.Test;
 /** What a commit waits for while one follower lags (R1). Durations are in virtual time. */
 class SlowFollowerScenarioTest {
   private static final ObjectId OBJECT_ID = Ledger.getObjectId(0);
-  private static final int WRITE_COUNT = 41;
+
+  /** A client adds up to 10 ms at random to each write, which a median must cancel out. */
+  private static final int WRITE_COUNT = 1001;
+
   private static final double FAST_LATENCY_MILLIS = 0.1;
 
   /** A sync then takes at least 3 ms, and less than a tick. */

@@ -1,5 +1,6 @@
 package dev.tenure.simulation.actor;
 
+import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.SimulatedProcess;
 import dev.tenure.simulation.port.World;
@@ -124,12 +125,20 @@ final class HeapWalk {
   private void addVisit(Object object, Visit holder) {
     boolean isBoundary =
         (isSimulationObject(object) && !loops.contains(object))
+            || isRequestInTransit(object)
             || object instanceof Class<?>
             || object instanceof Reference<?>
             || object instanceof Logger;
     if (!isBoundary && visited.add(object)) {
       visits.add(new Visit(object, holder));
     }
+  }
+
+  /** Whether {@code object} delivers a client's request, which the node has not read yet. */
+  private static boolean isRequestInTransit(Object object) {
+    return object.getClass().isHidden()
+        && object.getClass().getNestHost().equals(SimulatedNode.class)
+        && streamReferences(object).anyMatch(Invocation.Http.class::isInstance);
   }
 
   /** Lambdas, timers and disk operations only carry the node's callbacks and data. */

@@ -372,9 +372,11 @@ class SocketMoveTest {
     client.failHandshakes(Duration.ofHours(1));
     SimulatedNode node = client.getNode();
 
-    // The object's round and the first final round take 4 s. A further one would end after 6 s.
+    // The object's round and the first final round take 2 s each. A further one would end after 6
+    // s.
     node.shutDown(Duration.ofSeconds(12), () -> {});
-    objects.runFor(Duration.ofSeconds(6));
+    objects.waitUntil("its objects have left", () -> listResidents(List.of(node)).isEmpty());
+    objects.runFor(Duration.ofMillis(3500));
 
     assertThat(node.isRunning()).isFalse();
   }

@@ -17,6 +17,7 @@ import dev.tenure.core.storage.history.Parallel;
 import dev.tenure.core.storage.state.SnapshotEncoder;
 import dev.tenure.wire.ByteReader;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -59,9 +60,14 @@ final class HandoverSender<R extends ResidentObject> {
    * Offers {@code object} to {@code target}, and reports whether the object has left.
    *
    * @param isForBalance whether the target should decline if it would exceed the mean load
+   * @param isUseful tested last before the object stops
    */
   void handOver(
-      ClaimedObject<R> object, Member target, boolean isForBalance, Consumer<Boolean> callback) {
+      ClaimedObject<R> object,
+      Member target,
+      boolean isForBalance,
+      BooleanSupplier isUseful,
+      Consumer<Boolean> callback) {
     ObjectLoad load = object.getLoad();
     var offer =
         new HandoverMessage.Offer(
@@ -79,7 +85,7 @@ final class HandoverSender<R extends ResidentObject> {
           if (offerId == HandoverMessage.DECLINED) {
             reportDeclined(callback);
           } else {
-            new Move(object, target, offerId, callback).sendState();
+            new Move(object, target, offerId, isUseful, callback).sendState();
           }
         });
   }
@@ -109,13 +115,20 @@ final class HandoverSender<R extends ResidentObject> {
     private final ClaimedObject<R> object;
     private final Member target;
     private final long offerId;
+    private final BooleanSupplier isUseful;
     private final Consumer<Boolean> callback;
     private int roundCount;
 
-    Move(ClaimedObject<R> object, Member target, long offerId, Consumer<Boolean> callback) {
+    Move(
+        ClaimedObject<R> object,
+        Member target,
+        long offerId,
+        BooleanSupplier isUseful,
+        Consumer<Boolean> callback) {
       this.object = object;
       this.target = target;
       this.offerId = offerId;
+      this.isUseful = isUseful;
       this.callback = callback;
     }
 
@@ -209,6 +222,9 @@ final class HandoverSender<R extends ResidentObject> {
         callback.accept(true);
       } else if (!isPrepared) {
         reportDeclined(callback);
+      } else if (!isUseful.getAsBoolean()) {
+        host.recordEvent("handover_abandoned");
+        callback.accept(false);
       } else if (isOutdated && roundCount < MAX_ROUND_COUNT) {
         host.recordEvent("handover_round_repeated");
         startRound();

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -134,9 +135,23 @@ final class ObjectMover<R extends ResidentObject> {
     for (MovePlanner.Move move : moves) {
       ClaimedObject<R> object = ownership.findObject(move.object().id());
       if (object != null && object.isRunning() && movingObjects.add(object)) {
-        handOver(object, move.target(), !move.isFollowing(), _ -> movingObjects.remove(object));
+        // The target would not learn that the sockets have moved on, and so would not follow them.
+        BooleanSupplier isUseful = () -> !move.isFollowing() || areSocketsAt(object, move.target());
+        handOver(
+            object,
+            move.target(),
+            !move.isFollowing(),
+            isUseful,
+            _ -> movingObjects.remove(object));
       }
     }
+  }
+
+  private boolean areSocketsAt(ClaimedObject<R> object, Member member) {
+    return member
+        .peer()
+        .processId()
+        .equals(host.placement().getSockets(object.getId()).betterGatewayId());
   }
 
   /** Offers a large object to another node, when idle ones cannot free enough memory. */
@@ -164,7 +179,7 @@ final class ObjectMover<R extends ResidentObject> {
     Member target = chooseTarget(object);
     if (target != null && movingObjects.add(object)) {
       host.recordEvent("memory_move_offered");
-      handOver(object, target, false, _ -> movingObjects.remove(object));
+      handOver(object, target, false, () -> true, _ -> movingObjects.remove(object));
     }
   }
 
@@ -245,6 +260,7 @@ final class ObjectMover<R extends ResidentObject> {
         object,
         target,
         false,
+        () -> true,
         hasLeft -> {
           if (!hasLeft) {
             drainObject(object, remainingOfferCount - 1);
@@ -253,14 +269,19 @@ final class ObjectMover<R extends ResidentObject> {
   }
 
   private void handOver(
-      ClaimedObject<R> object, Member target, boolean isForBalance, Consumer<Boolean> callback) {
+      ClaimedObject<R> object,
+      Member target,
+      boolean isForBalance,
+      BooleanSupplier isUseful,
+      Consumer<Boolean> callback) {
     sender.handOver(
         object,
         target,
         isForBalance,
+        isUseful,
         hasLeft -> {
           movedTotal += hasLeft ? 1 : 0;
-          if (!hasLeft && !isForBalance) {
+          if (!hasLeft && !isForBalance && isUseful.getAsBoolean()) {
             decliningMembers.put(target.incarnation(), true);
           }
           callback.accept(hasLeft);
