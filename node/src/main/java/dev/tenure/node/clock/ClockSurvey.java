@@ -7,7 +7,9 @@ import dev.tenure.core.peer.Service;
 import dev.tenure.core.port.PeerNetwork;
 import dev.tenure.wire.ByteWriter;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -20,6 +22,7 @@ import java.util.function.Supplier;
 public final class ClockSurvey {
   private static final int MAX_PEER_COUNT = 4;
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long URGENT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_ROUND_TRIP_MILLIS = 1000;
 
   private final ClusterContext context;
@@ -27,6 +30,7 @@ public final class ClockSurvey {
   private final NodeClock clock;
 
   private final PeerOffsets offsets = new PeerOffsets();
+  private final Set<Peer> calledPeers = new HashSet<>();
 
   public ClockSurvey(ClusterContext context, Supplier<List<Member>> members, NodeClock clock) {
     this.context = context;
@@ -43,7 +47,10 @@ public final class ClockSurvey {
     surveyPeers();
   }
 
-  /** It repeats sooner until it has joined, because a new node's first writes need the vote. */
+  /**
+   * A node's first handlers need the vote. So it repeats sooner until it has joined, and while only
+   * the store contradicts its clock: the next peer may complete a recovery at once.
+   */
   private void surveyPeers() {
     UUID localDiskId = context.localPeer().diskId();
     List<Member> current = members.get();
@@ -58,22 +65,28 @@ public final class ClockSurvey {
     offsets.setVoters(voters.stream().map(Peer::diskId).toList(), StoreClock.readMonotonicMillis());
     voters.forEach(this::readClock);
     updateVote();
+    boolean isUrgent = current.isEmpty() || (clock.isOutvoted() && offsets.listOffsets().isEmpty());
     context
         .scheduler()
-        .schedule(current.isEmpty() ? INTERVAL_NANOS / 100 : INTERVAL_NANOS, this::surveyPeers);
+        .schedule(isUrgent ? URGENT_INTERVAL_NANOS : INTERVAL_NANOS, this::surveyPeers);
   }
 
   private void readClock(Peer peer) {
+    if (!calledPeers.add(peer)) {
+      return;
+    }
     long sendMillis = StoreClock.readMonotonicMillis();
     context
         .messenger()
         .call(
             peer,
-            PeerNetwork.Lane.BULK,
+            // A recovery needs this connection too, so it cannot be first.
+            PeerNetwork.Lane.INTERACTIVE,
             Service.CLOCK,
             new ByteWriter(0),
             INTERVAL_NANOS,
             reply -> {
+              calledPeers.remove(peer);
               long roundTripMillis = StoreClock.readMonotonicMillis() - sendMillis;
               if (reply.isPresent() && roundTripMillis <= MAX_ROUND_TRIP_MILLIS) {
                 offsets.recordOffset(

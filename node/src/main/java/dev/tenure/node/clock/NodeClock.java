@@ -60,6 +60,11 @@ public final class NodeClock {
     return elapsedMillis + selectOffset(wallMillis.getAsLong() - elapsedMillis);
   }
 
+  /** Whether the last vote has replaced the machine's clock. */
+  boolean isOutvoted() {
+    return isOutvoted;
+  }
+
   void updateVote(List<Long> peerOffsets) {
     long localOffset = wallMillis.getAsLong() - monotonicMillis.getAsLong();
     var others = new ArrayList<>(peerOffsets);
