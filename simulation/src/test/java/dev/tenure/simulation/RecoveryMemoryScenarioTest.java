@@ -122,7 +122,7 @@ class RecoveryMemoryScenarioTest {
         "heads are dropped",
         () -> cluster.getEventCount("head_dropped_for_memory") > objectCount / 4);
 
-    assertThat(getBudget(survivor).getUsedBytes(MemoryPurpose.LOAD))
+    assertThat(getBudget(survivor).getUsedBytes(MemoryPurpose.HEAD))
         .isBetween(budgetBytes / 16, inlineBytes * 2 / 3);
     cluster.getNodesExcept(survivor).forEach(SimulatedNode::start);
     writeToAll(sockets);

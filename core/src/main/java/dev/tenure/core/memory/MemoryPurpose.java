@@ -18,6 +18,10 @@ public enum MemoryPurpose {
   STATE(MemoryPool.STATE),
   /** States that are being loaded, received or copied. */
   LOAD(MemoryPool.STATE),
+  /**
+   * The heads that activations hold. Unlike loads, they do not count toward the limit for states.
+   */
+  HEAD(MemoryPool.STATE),
   /** What the heap or the process is measured to hold beyond all reservations. */
   UNTRACKED(MemoryPool.STATE),
   /** What a running handler has read, encoded and sent. */

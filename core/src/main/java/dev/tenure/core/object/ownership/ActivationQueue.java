@@ -1,6 +1,6 @@
 package dev.tenure.core.object.ownership;
 
-import dev.tenure.core.memory.MemoryAccount;
+import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.port.Scheduler;
 import java.util.HashMap;
@@ -163,13 +163,13 @@ final class ActivationQueue {
 
   ActivationQueue(
       Scheduler scheduler,
-      MemoryAccount memory,
+      MemoryBudget budget,
       int shardCount,
       BooleanSupplier isBucketBacklogged) {
     this.isBucketBacklogged = isBucketBacklogged;
     this.scheduler = scheduler;
     this.headReads = new Step();
-    this.headQuota = new HeadQuota(scheduler, memory, shardCount);
+    this.headQuota = new HeadQuota(scheduler, budget, shardCount);
     this.maxRunningCount = Math.ceilDiv(MAX_RUNNING_COUNT, shardCount);
   }
 

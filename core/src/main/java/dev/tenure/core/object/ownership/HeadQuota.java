@@ -1,6 +1,6 @@
 package dev.tenure.core.object.ownership;
 
-import dev.tenure.core.memory.MemoryAccount;
+import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.port.Cancellable;
@@ -101,16 +101,16 @@ final class HeadQuota {
   }
 
   private final Scheduler scheduler;
-  private final MemoryAccount memory;
+  private final MemoryBudget budget;
   private final long maxBytes;
   private final int minHolderCount;
   private final Map<Optional<IncarnationId>, Group> groupsByOwner = new LinkedHashMap<>();
   private long heldBytes;
 
-  HeadQuota(Scheduler scheduler, MemoryAccount memory, int shardCount) {
+  HeadQuota(Scheduler scheduler, MemoryBudget budget, int shardCount) {
     this.scheduler = scheduler;
-    this.memory = memory;
-    this.maxBytes = memory.getBudget().getLimitBytes() / BUDGET_DIVISOR / shardCount;
+    this.budget = budget;
+    this.maxBytes = budget.getLimitBytes() / BUDGET_DIVISOR / shardCount;
     this.minHolderCount = Math.ceilDiv(ActivationQueue.MAX_RUNNING_COUNT, shardCount);
   }
 
@@ -135,6 +135,6 @@ final class HeadQuota {
 
   private void addBytes(long difference) {
     heldBytes += difference;
-    memory.addBytes(MemoryPurpose.LOAD, difference);
+    budget.addBytes(MemoryPurpose.HEAD, difference);
   }
 }

@@ -77,7 +77,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
     this.queue =
         new ActivationQueue(
             host.scheduler(),
-            host.node().memory(),
+            host.node().memory().getBudget(),
             host.cluster().getLocalPeer().getShardCount(),
             host.urgentStore()::isBacklogged);
     this.schemaRefusals = new ExpiringMap<>(host.scheduler(), SchemaRefusal.LIFETIME);
