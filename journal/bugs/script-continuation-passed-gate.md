@@ -6,7 +6,7 @@
 
 **Cause.** The input gate wrapped a list of APIs, and every other continuation ran outside it.
 
-**Fix.** Every promise reaction of an object passes its gate. A callback that still joins a transaction resets the object if that rolls back. See [the decision](../decisions/script-transaction-ownership.md).
+**Fix.** Every promise reaction and stream callback of an object passes its gate. Another callback of Node.js cannot use storage inside another event's transaction. See [the decision](../decisions/script-transaction-ownership.md).
 
 **Cost.** Each `await` takes two more promises.
 

@@ -6,8 +6,8 @@
 
 **Cause.** The gate treated the computation as I/O, and admitted other events.
 
-**Fix.** The task and its transaction last until the computation has finished.
+**Fix.** No other event runs until the computation has finished.
 
 **Cost.** One object's events no longer overlap their cryptography.
 
-**Test.** `transactions.test.ts`, "admits no event while an object awaits crypto.subtle".
+**Test.** `transactions.test.ts`, "admits no event while an object awaits".

@@ -6,7 +6,7 @@
 
 **Cause.** `deleteAll` took the handler's savepoint for the application's, and a transaction started after the handler's task.
 
-**Fix.** A handler is a section, whose task spans its nested sections.
+**Fix.** A handler is a section, whose task spans its nested sections until it has returned.
 
 **Cost.** None.
 

@@ -16,16 +16,23 @@ rolled back. The input gate wrapped timers, `fetch` and `crypto.subtle`, and not
 Each reaction carries its event and section. One that would run outside a task of its object becomes a task. An `await` of a settled promise costs 1.3 to 1.4 µs instead of 0.4
 on Node.js 20, and 0.3 to 0.4 instead of 0.1 on 26. Reading a request and a response takes 108 to 112 µs instead of 94 to 100 on 20 (CPU time, three alternating runs on a loaded machine).
 
-Two kinds of code cannot be held back: a plain callback of Node.js, and a reaction that the transaction itself has woken, because the transaction may be waiting for it.
-The gate notes when such code uses storage or output, and a rollback then resets the object. Failing only that code's request would not do: other requests may be
+The first version stopped there, and a second independent test found what it had missed:
+
+| Code | First version | Now |
+|---|---|---|
+| A stream's `write`, `pull` or `transform`, and `setImmediate` | Ran outside a task, so other events came between its `await get` and its `put`: 360 of 400 increments were kept. | Waits for a task, like a reaction. |
+| Any other callback of Node.js | The same, and a transaction that committed overwrote its write. | Its first use of storage starts a task. It cannot wait, so that use throws inside another event's section. |
+| A reaction that a transaction has woken | Joined the transaction, whose rollback then reset the object. | Waits for its end, unless the transaction is left waiting without a timer or call of its own. |
+
+Code that still joins a transaction, and uses storage or output, makes a rollback reset the object. Failing only that code's request would not do: other requests may be
 awaiting it, as with a batched flush. A `TenureObject` handler may await only storage, so what it wakes always waits for its end.
 
 ## Smaller choices
 
 | Question | Choice |
 |---|---|
-| `crypto.subtle` | The task is suspended, and no other starts. Cloudflare computes it synchronously, and programs rely on that. |
-| `blockConcurrencyWhile(() => this.ready)`, where the same event has started `ready` | Its reactions may run, or the gate would have turned a working program into a deadlock. |
+| `crypto.subtle` and `WebAssembly` | No other task starts, because Cloudflare computes them synchronously. The transaction still ends, except in a handler that awaits them: at first it did not, and a loop that hashed and stored chunks hit the limit of 12 MiB. |
+| A section that awaits earlier work of its own event, such as a stream's pipe | Those reactions may run, in a transaction only while it waits for no timer or call. Holding them back from every transaction made an import of a compressed body deadlock, as it does on `workerd`. |
 | Socket output in a rolled-back `transactionSync` | Dropped, although Cloudflare sends it: it may describe the writes. Calls still leave, as there. |
 | Where SQL pages go in a commit | First. SQLite writes them last, and a write after a `close` keeps the earlier changes from that socket. |
 | Backpressure | The worker asks for the release of every quarter of a window, with the message that `storage.sync()` uses, so older nodes need nothing new. |

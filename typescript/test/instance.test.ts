@@ -5,6 +5,7 @@ import * as timers from 'node:timers';
 import { setImmediate } from 'node:timers/promises';
 import { inspect } from 'node:util';
 import { expect, test, vi } from 'vitest';
+import { runOutsideObject } from '../src/worker/input-gate.js';
 import { Channel, FrameBlob } from '../src/worker/channel.js';
 import { Instance, type ObjectClass } from '../src/worker/objects/instance.js';
 import type { ActivateMessage } from '../src/worker/protocol.js';
@@ -82,4 +83,15 @@ test('logs no token of a request whose Host is invalid', async () => {
 
   expect(listCommits()[0]?.results[0]?.failure?.code).toBe('bad_request');
   expect(inspect(logError.mock.calls)).not.toContain('hunter2');
+});
+
+test("refuses storage to a callback of Node.js inside another event's transaction", async () => {
+  const { instance } = activateInstance(Object, {});
+  instance.gate.enqueueEvent(() => {
+    void instance.gate.runExclusively('transaction', () => new Promise(() => undefined));
+  }, {});
+  await runPendingTasks();
+
+  expect(() => runOutsideObject(() => instance.store.get('key'))).toThrow('exclusive access');
+  instance.committer.close('the test has ended');
 });

@@ -5,7 +5,7 @@ import { SortedEntries } from '../src/worker/storage/sorted-entries.js';
 test.each(['set', 'delete'] as const)(
   'an interrupted %s of a key prevents the commit',
   (method) => {
-    const owner = { prepareRead: vi.fn(), prepareWrite: vi.fn(), abort: vi.fn() };
+    const owner = { prepareAccess: vi.fn(), abort: vi.fn() };
     const store = new ObjectStore(owner, [['key', Uint8Array.of(1)]], undefined);
     const spy = vi.spyOn(SortedEntries.prototype, method).mockImplementationOnce(() => {
       throw new RangeError('stack overflow');

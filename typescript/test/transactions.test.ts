@@ -63,6 +63,15 @@ async function keepInstance(action: () => Promise<void>): Promise<void> {
   expect(await plain.exchange('')).toBe(instanceId);
 }
 
+async function countFailures(): Promise<number> {
+  let count = 0;
+  for (const { adminUrl } of cluster.nodes) {
+    const metrics = await (await fetch(`${adminUrl}/metrics`)).text();
+    count += Number(/^tenure_handler_failures_total (\S+)/m.exec(metrics)?.[1]);
+  }
+  return count;
+}
+
 /** Returns once the request waits in the object. */
 async function startPoll(user?: string): Promise<{ answer: Promise<unknown> }> {
   const answer = request('poll', user);
@@ -114,10 +123,18 @@ describe('a rollback', () => {
     expect(await request('list')).toEqual({});
   });
 
-  test('fails a request that the transaction has woken', async () => {
+  test('does not affect a request that the transaction has woken', async () => {
     const { answer } = await startPoll();
 
-    await request('wakeAndRollBack');
+    expect(await request('wakeAndRollBack')).toBeNull();
+
+    expect([await answer, await request('list')]).toEqual(['none', { polled: true }]);
+  });
+
+  test('fails a request that the transaction has woken and awaited', async () => {
+    const { answer } = await startPoll();
+
+    await request('wakeAndRollBack/awaitsPoll');
 
     expect(await answer).toMatchObject({ code: 'handler_failed' });
   });
@@ -143,8 +160,8 @@ describe('a rollback', () => {
 });
 
 describe('the input gate', () => {
-  test('admits no event while an object awaits crypto.subtle', async () => {
-    await Promise.all(Array.from({ length: 30 }, () => request('incrementWithDigest')));
+  test.each(['Digest', 'Module'])('admits no event while an object awaits a %s', async (kind) => {
+    await Promise.all(Array.from({ length: 30 }, () => request(`incrementWith${kind}`)));
 
     expect(await request('list')).toEqual({ count: 30 });
   });
@@ -159,6 +176,32 @@ describe('the input gate', () => {
 
   test('lets blockConcurrencyWhile await earlier work of its event', async () => {
     expect(await request('awaitEarlierWork')).toBe('finished');
+  });
+
+  test('lets a transaction await a stream that its event has started', async () => {
+    await request('importStream');
+
+    expect(await request('list')).toEqual({ size: 1 << 20 });
+  });
+
+  test.each([
+    ['stream', 'transaction'],
+    ['immediate', 'transaction'],
+    ['callback', 'request'],
+  ])('loses no update of a %s beside a %s', async (...places) => {
+    const incrementRepeatedly = async (place: string) => {
+      for (let count = 0; count < 15; count++) {
+        expect(await request(`incrementIn/${place}`)).toBeNull();
+      }
+    };
+
+    await Promise.all([...places, ...places, ...places].map(incrementRepeatedly));
+
+    expect(await request('list')).toEqual({ count: 90 });
+  });
+
+  test('ends a transaction at crypto.subtle', async () => {
+    expect(await request('hashChunks')).toBeNull();
   });
 
   test('keeps the identities and subclasses of promises', async () => {
@@ -184,6 +227,30 @@ describe('a handler', () => {
     const { client } = await connect('ada');
 
     expect(await queryJson(client, 'selectOptimized')).toEqual([{ is_optimized: 1 }]);
+  });
+
+  test('ends before the work that it does not await', async () => {
+    const { client } = await connect('ada');
+
+    await client.query('startBackgroundWork');
+
+    await expect.poll(() => request('list')).toEqual({ hashed: true, waited: true });
+  });
+
+  test('that throws is counted, and one that refuses is not', async () => {
+    const { client } = await connect('ada');
+    const plain = await openPlainSocket();
+    const startCount = await countFailures();
+
+    await request('writeAndRefuse');
+    await client.send('wakeAndRefuse').catch(String);
+    await request('writeAndRespond/error');
+    await request('callFailingMethod');
+    await plain.exchange('throw');
+    await client.send('throwSecret').catch(String);
+    await client.send('abortWithSecret').catch(String);
+
+    await expect.poll(countFailures).toBe(startCount + 5);
   });
 
   test('that refuses makes no call', async () => {

@@ -72,6 +72,7 @@ export class Channel {
       event,
       principal,
       autoResponseMillis: commit.autoResponseMillis,
+      failureCount: commit.failureCount,
       ops: ops.map((operation) =>
         operation.map((field) => (field instanceof Uint8Array ? this.#addBytes(field) : field)),
       ),

@@ -1,5 +1,6 @@
 import { AsyncLocalStorage, AsyncResource } from 'node:async_hooks';
 import { clearTimeout, setImmediate, setTimeout } from 'node:timers';
+import { Section, type Context, type Origin, type Task } from './section.js';
 
 const SECTION_TIMEOUT_MILLIS = 30_000;
 /** The most tasks of one object in an iteration of the event loop. */
@@ -7,17 +8,11 @@ const MAX_SCHEDULED_COUNT = 256;
 
 export const ANONYMOUS_NAME = 'anonymous';
 
-/** The event from which code descends. A constructor's and an interval's are empty. */
-export interface Origin {
-  readonly eventId?: number;
-  readonly principalName?: string;
-}
-
 /** The object behind a gate. */
 export interface GateOwner {
   /** Runs before a task. */
   startTask(origin: Origin): void;
-  /** The task waits for a computation, and other objects run until {@link resumeTask}. */
+  /** The task of a handler waits, and other objects run until {@link resumeTask}. */
   suspendTask(): void;
   resumeTask(): void;
   /** Runs after a task and its microtasks, before any other macrotask. */
@@ -27,44 +22,6 @@ export interface GateOwner {
   /** Resolves, outside the gate, once every write so far is durable. */
   waitForOutputGate(): Promise<void>;
   abort(error: unknown): void;
-}
-
-/** The code that one exclusive callback has started, or all other code of an object. */
-export class Section {
-  isClosed = false;
-  /** Whether code from outside the section has used storage or output while it was open. */
-  hasForeignAccess = false;
-  /** These precede `tasks`, so that no event runs between a call and its section. */
-  readonly priorityTasks: Task[] = [];
-  readonly tasks: Task[] = [];
-
-  constructor(
-    readonly gate: InputGate,
-    readonly kind: 'root' | 'block' | 'transaction' | 'handler',
-    readonly parent?: Section,
-    readonly origin?: Origin,
-  ) {}
-
-  contains(section: Section | undefined): boolean {
-    return section !== undefined && (section === this || this.contains(section.parent));
-  }
-
-  findOpenAncestor(): Section {
-    return this.isClosed && this.parent ? this.parent.findOpenAncestor() : this;
-  }
-}
-
-/** Follows an object's code through every callback and continuation. */
-export interface Context {
-  readonly section: Section;
-  readonly origin: Origin;
-}
-
-interface Task {
-  readonly context: Context;
-  readonly run: () => void;
-  /** Whether it resumes a promise that has settled outside the gate. */
-  readonly isContinuation?: boolean;
 }
 
 const currentContext = new AsyncLocalStorage<Context | undefined>();
@@ -99,7 +56,7 @@ export function runGatedIo<Value>(
     return start();
   }
   const { gate } = context.section;
-  const release = gate.owner.retain(cancel);
+  const release = context.section.trackIo(cancel);
   return new Promise((resolve) => {
     const startIo = () => {
       const outcome = new Promise<Value>((resolveOutcome) => resolveOutcome(start()));
@@ -119,18 +76,18 @@ export function runGatedIo<Value>(
   });
 }
 
-/** Starts a computation on another thread. The current task lasts until it has the outcome. */
+/** Starts a computation on another thread. No other event runs until the caller has the outcome. */
 export function runComputation<Value>(start: () => Promise<Value>): Promise<Value> {
   const context = getCurrentContext();
-  return context?.section.gate.extendTask(start, context) ?? runGatedIo(start);
+  return context?.section.gate.startComputation(start, context) ?? runGatedIo(start);
 }
 
 /**
  * Runs an object's events, timers and continuations in order, each in a macrotask of its own.
  * Storage resolves its promises in microtasks, so awaiting it admits no other task.
  *
- * Invariants: the open sections form a chain, and only tasks of the innermost one start. A task that
- * is suspended precedes all others.
+ * Invariants: the open sections form a chain, and only tasks of the innermost one start. While
+ * computations are pending, only their completions start.
  */
 export class InputGate {
   readonly owner: GateOwner;
@@ -138,8 +95,12 @@ export class InputGate {
   #innermost = this.#root;
   /** Is open for as long as the running task. */
   #handlerSection: Section | undefined;
-  #runningOrigin: Origin | undefined;
+  /** That of the running task. */
+  #running: Context | undefined;
+  /** Lasts for a chain of tasks that await computations, or a handler's nested sections. */
   #suspension: { readonly origin: Origin; readonly timer: NodeJS.Timeout } | undefined;
+  /** Whether the running task, or its chain, has used storage or output. */
+  #hasAccess = false;
   #computationCount = 0;
   readonly #completedComputations: Task[] = [];
   #scheduledCount = 0;
@@ -160,37 +121,44 @@ export class InputGate {
 
   /** Whether a promise's reaction may run now, as a part of the running task. */
   admitsReaction({ section, origin }: Context): boolean {
-    const running = this.#runningOrigin;
+    const running = this.#running;
     if (this.#isClosed || running === undefined) {
       return this.#isClosed;
     }
     if (this.#innermost !== this.#root) {
-      // A section may be waiting for this reaction, but a handler may await only storage.
-      return this.#handlerSection?.contains(section) ?? true;
+      // What a transaction wakes waits for its end, unless foreign code has had to join it anyway.
+      const transaction = this.#innermost.findTransaction();
+      return !transaction?.contains(running.section) || transaction.contains(section);
     }
     // A commit is recorded under one principal.
     const { principalName } = origin;
     return (
-      principalName === undefined || principalName === (running.principalName ?? ANONYMOUS_NAME)
+      principalName === undefined ||
+      principalName === (running.origin.principalName ?? ANONYMOUS_NAME)
     );
   }
 
   /** Calls `resume` in a task, or when the instance ends: other objects may await its promise. */
   enqueueReaction(resume: () => void, context: Context): void {
-    const queue = this.#runningOrigin === undefined ? 'tasks' : 'priorityTasks';
+    const queue = this.#running === undefined ? 'tasks' : 'priorityTasks';
     this.#addTask(queue, { context, run: resume, isContinuation: true });
   }
 
   isInForeignTransaction({ section }: Context): boolean {
-    let open: Section | undefined = this.#innermost;
-    while (open?.kind === 'block') {
-      open = open.parent;
-    }
-    return open?.contains(section) === false;
+    return this.#innermost.findTransaction()?.contains(section) === false;
   }
 
-  /** Marks the open sections that the running code does not belong to. */
+  /** Precedes a use of storage or output. */
   recordAccess(): void {
+    if (this.#running === undefined && !this.#isClosed) {
+      this.#adoptCallback();
+    }
+    this.#hasAccess = true;
+    this.recordForeignAccess();
+  }
+
+  /** Marks the open sections that the running code is not a part of. */
+  recordForeignAccess(): void {
     if (this.#innermost !== this.#root) {
       const section = getCurrentSection();
       for (let open = this.#innermost; open.parent && !open.contains(section); open = open.parent) {
@@ -200,15 +168,20 @@ export class InputGate {
   }
 
   /** Returns undefined, and starts nothing, outside a task. */
-  extendTask<Value>(start: () => Promise<Value>, context: Context): Promise<Value> | undefined {
-    if (this.#runningOrigin === undefined) {
+  startComputation<Value>(
+    start: () => Promise<Value>,
+    context: Context,
+  ): Promise<Value> | undefined {
+    if (this.#running === undefined) {
       return undefined;
     }
     const outcome = runOutsideObject(start);
+    const release = this.owner.retain();
     this.#computationCount++;
     return new Promise((resolve) => {
       const run = () => {
         this.#computationCount--;
+        release();
         resolve(outcome);
       };
       const deliverOutcome = () => {
@@ -226,7 +199,8 @@ export class InputGate {
   runHandler(callback: (section: Section) => void, origin: Origin): void {
     const section = new Section(this, 'handler', this.#innermost, origin);
     this.#innermost = this.#handlerSection = section;
-    currentContext.run({ section, origin }, callback, section);
+    this.#running = { section, origin };
+    currentContext.run(this.#running, callback, section);
   }
 
   /** If `callback` fails or times out, the owner is aborted. */
@@ -256,9 +230,8 @@ export class InputGate {
       };
       const run = () => {
         const section = (this.#innermost = new Section(this, kind, this.#innermost, origin));
-        void scope.runInAsyncScope(() =>
-          currentContext.run({ section, origin }, runCallback, section),
-        );
+        const ownContext = (this.#running = { section, origin });
+        void scope.runInAsyncScope(() => currentContext.run(ownContext, runCallback, section));
       };
       this.#addTask('priorityTasks', { context, run });
     });
@@ -294,6 +267,36 @@ export class InputGate {
     }
   }
 
+  /** Makes a task of a callback that Node.js has called. It cannot wait, so it may have to fail. */
+  #adoptCallback(): void {
+    const caller = getCurrentContext();
+    const context = caller?.section.gate === this ? caller : { section: this.#root, origin: {} };
+    const isInForeignSection =
+      this.#innermost !== this.#root && this.#innermost.origin !== context.origin;
+    const interruptsComputation =
+      this.#suspension !== undefined &&
+      this.#suspension.origin !== context.origin &&
+      this.#hasAccess;
+    if (isInForeignSection || interruptsComputation) {
+      throw new Error(
+        'a callback of Node.js cannot use storage or sockets while another event has exclusive ' +
+          'access to the object; await a promise instead',
+      );
+    }
+    this.#enterTask(context);
+    // Node runs this tick when the microtasks are drained.
+    runOutsideObject(() => queueMicrotask(() => process.nextTick(this.#finishTask)));
+  }
+
+  #enterTask(context: Context): void {
+    this.#running = context;
+    if (this.#handlerSection === undefined) {
+      this.owner.startTask(context.origin);
+    } else {
+      this.owner.resumeTask();
+    }
+  }
+
   #addTask(queue: 'priorityTasks' | 'tasks', task: Task): void {
     if (!this.#isClosed) {
       task.context.section.findOpenAncestor()[queue].push(task);
@@ -317,21 +320,38 @@ export class InputGate {
 
   /** Returns the queue and the index of the task that may run next. */
   #findRunnableTask(): [queue: Task[], index: number] | undefined {
-    const { priorityTasks, tasks, kind, parent, origin } = this.#innermost;
-    if (this.#computationCount > 0) {
-      return this.#completedComputations.length > 0 ? [this.#completedComputations, 0] : undefined;
-    } else if (this.#isPaused && kind === 'root') {
+    const { priorityTasks, tasks, kind } = this.#innermost;
+    if (this.#isPaused && kind === 'root') {
       return undefined;
+    } else if (this.#computationCount > 0) {
+      return this.#completedComputations.length > 0 ? [this.#completedComputations, 0] : undefined;
     } else if (priorityTasks.length > 0 || tasks.length > 0) {
       return [priorityTasks.length > 0 ? priorityTasks : tasks, 0];
-    } else if (kind !== 'block' || parent === undefined) {
+    }
+    return this.#findAwaitedTask();
+  }
+
+  /**
+   * A section may be awaiting code that it has woken, or earlier work of its own event. Such code
+   * would join a transaction, so it waits while the transaction has a timer or I/O to wait for.
+   */
+  #findAwaitedTask(): [queue: Task[], index: number] | undefined {
+    const { parent, origin, pendingIoCount } = this.#innermost;
+    if (this.#handlerSection || (pendingIoCount > 0 && this.#innermost.findTransaction())) {
       return undefined;
     }
-    // The callback may await work that its own event has started earlier.
-    const index = parent.tasks.findIndex(
-      ({ isContinuation, context }) => isContinuation && context.origin === origin,
-    );
-    return index < 0 ? undefined : [parent.tasks, index];
+    for (let open = parent; open !== undefined; open = open.parent) {
+      for (const queue of [open.priorityTasks, open.tasks]) {
+        const isWoken = queue === open.priorityTasks;
+        const index = queue.findIndex(
+          ({ isContinuation, context }) => isContinuation && (isWoken || context.origin === origin),
+        );
+        if (index >= 0) {
+          return [queue, index];
+        }
+      }
+    }
+    return undefined;
   }
 
   #scheduleTasks(): void {
@@ -356,12 +376,7 @@ export class InputGate {
     if (task === undefined) {
       return;
     }
-    this.#runningOrigin = this.#suspension?.origin ?? task.context.origin;
-    if (this.#suspension === undefined) {
-      this.owner.startTask(this.#runningOrigin);
-    } else {
-      this.owner.resumeTask();
-    }
+    this.#enterTask(task.context);
     try {
       currentContext.run(task.context, task.run);
     } catch (error) {
@@ -370,19 +385,29 @@ export class InputGate {
   };
 
   readonly #finishTask = (): void => {
-    const origin = this.#runningOrigin;
-    const handlerSection = this.#handlerSection;
-    if (origin === undefined) {
+    const [running, handlerSection] = [this.#running, this.#handlerSection];
+    if (running === undefined) {
       return;
     }
-    this.#runningOrigin = undefined;
-    const startsSection = handlerSection !== undefined && this.#innermost.priorityTasks.length > 0;
-    if (!this.#isClosed && (this.#computationCount > 0 || startsSection)) {
-      this.#suspension ??= { origin, timer: this.#startTimeout('a task that awaits computations') };
-      this.owner.suspendTask();
+    this.#running = undefined;
+    const awaitsComputation = this.#computationCount > 0;
+    const continuesHandler =
+      handlerSection?.isSettled === false &&
+      (awaitsComputation || this.#innermost.priorityTasks.length > 0);
+    if (!this.#isClosed && (awaitsComputation || continuesHandler)) {
+      this.#suspension ??= {
+        origin: running.origin,
+        timer: this.#startTimeout('a chain of computations without other I/O'),
+      };
     } else {
       clearTimeout(this.#suspension?.timer);
-      this.#suspension = this.#handlerSection = undefined;
+      this.#suspension = undefined;
+      this.#hasAccess = false;
+    }
+    if (continuesHandler && !this.#isClosed) {
+      this.owner.suspendTask();
+    } else {
+      this.#handlerSection = undefined;
       if (handlerSection === this.#innermost) {
         this.#closeSection(handlerSection);
       }

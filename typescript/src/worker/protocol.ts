@@ -172,6 +172,8 @@ export interface Commit {
   principal?: string;
   /** When the runtime has given the automatic response to `event`. */
   autoResponseMillis?: number;
+  /** The exceptions of handlers that no result reports. */
+  failureCount?: number;
   ops: Operation[];
   results: Result[];
   wantsRelease: boolean;

@@ -1,16 +1,11 @@
 import { setImmediate } from 'node:timers';
 import type { Channel } from '../channel.js';
 import { describeError } from '../conversions.js';
-import {
-  getCurrentContext,
-  InputGate,
-  runOutsideObject,
-  type GateOwner,
-  type Origin,
-} from '../input-gate.js';
+import { InputGate, runOutsideObject, type GateOwner } from '../input-gate.js';
 import { MAX_ERROR_LENGTH } from '../limits.js';
 import { forgetSuspect, recordTaskEnd, recordTaskStart, type Suspect } from '../memory-guard.js';
 import type { ActivateMessage, Commit, Failure, Result } from '../protocol.js';
+import type { Origin } from '../section.js';
 import { ObjectStore } from '../storage/object-store.js';
 import { recordRunningGeneration } from '../watchdog.js';
 import { CommitWindow } from './commit-window.js';
@@ -55,6 +50,7 @@ export class Committer implements GateOwner, Suspect {
   readonly #separateResults: Result[] = [];
   readonly #window: CommitWindow;
   #autoResponseMillis: number | undefined;
+  #failureCount = 0;
   #event: { readonly id: number; readonly finish: EventFinisher | undefined } | undefined;
   #lastSequence = 0;
   #wasBusy = false;
@@ -74,8 +70,7 @@ export class Committer implements GateOwner, Suspect {
     this.#onClose = onClose;
     this.store = new ObjectStore(
       {
-        prepareRead: () => this.#prepareRead(),
-        prepareWrite: () => this.#prepareWrite(),
+        prepareAccess: () => this.#prepareAccess(),
         abort: (error) => this.failTransaction(error),
       },
       entries,
@@ -119,6 +114,12 @@ export class Committer implements GateOwner, Suspect {
     this.#autoResponseMillis = timeMillis;
   }
 
+  /** Counts the exception of a handler that has no result, or whose result hides it. */
+  recordFailure(): void {
+    this.#failureCount++;
+    this.#scheduleCommit();
+  }
+
   finishTask(): void {
     if (!this.isClosed) {
       this.#event?.finish?.();
@@ -138,7 +139,9 @@ export class Committer implements GateOwner, Suspect {
   }
 
   addResult(result: Result): void {
-    this.gate.recordAccess();
+    if (this.store.hasSavepoint) {
+      this.gate.recordForeignAccess();
+    }
     this.#results.push(result);
     this.#scheduleCommit();
   }
@@ -205,20 +208,14 @@ export class Committer implements GateOwner, Suspect {
     this.#retentions.forEach(({ cancel }) => cancel?.());
   }
 
-  #prepareRead(): void {
+  #prepareAccess(): void {
     if (this.#closeReason !== undefined) {
       throw new Error(`this instance of the object has ended: ${this.#closeReason}`);
     }
     this.gate.recordAccess();
   }
 
-  #prepareWrite(): void {
-    this.#prepareRead();
-    this.#origin ??= getCurrentContext()?.origin;
-    this.#scheduleCommit();
-  }
-
-  /** The callback of a Node.js module runs outside a task. */
+  /** A callback of Node.js can start a timer or a call outside a task. */
   #scheduleCommit(): void {
     if (!this.#isTaskRunning && !this.#isCommitScheduled) {
       this.#isCommitScheduled = true;
@@ -268,7 +265,7 @@ export class Committer implements GateOwner, Suspect {
       const event = this.#event?.id ?? results.find((result) => result.event === eventId)?.event;
       const wantsRelease = this.#releaseWaiters.at(-1)?.sequence === this.#lastSequence + 1;
       const hasContent = event !== undefined || ops.length > 0 || results.length > 0;
-      if (hasContent || wantsRelease || this.#isBusy !== this.#wasBusy) {
+      if (hasContent || wantsRelease || this.#failureCount > 0 || this.#isBusy !== this.#wasBusy) {
         const principal = event === undefined ? principalName : undefined;
         this.#sendCommit({ event, principal, ops, results, wantsRelease });
       }
@@ -316,6 +313,7 @@ export class Committer implements GateOwner, Suspect {
       event,
       principal,
       autoResponseMillis,
+      failureCount: this.#failureCount || undefined,
       ops,
       results,
       wantsRelease,
@@ -328,6 +326,7 @@ export class Committer implements GateOwner, Suspect {
     );
     this.#lastSequence = sequence;
     this.#wasBusy = isBusy;
+    this.#failureCount = 0;
     this.#event = this.#autoResponseMillis = undefined;
   }
 }

@@ -1,6 +1,6 @@
 import type { Channel, FrameBlob } from '../channel.js';
 import { callAsPromise, describeError } from '../conversions.js';
-import { ANONYMOUS_NAME, type InputGate, type Origin, type Section } from '../input-gate.js';
+import { ANONYMOUS_NAME, type InputGate } from '../input-gate.js';
 import { MAX_ERROR_LENGTH, MAX_QUERY_REPLY_BYTES, MAX_REPLY_BYTES } from '../limits.js';
 import { env } from '../modules/cloudflare-workers.js';
 import { RefusedError, TenureObject } from '../modules/tenure-objects.js';
@@ -17,6 +17,7 @@ import type {
   TransactionalEvent,
   WireSocket,
 } from '../protocol.js';
+import type { Origin, Section } from '../section.js';
 import type { ObjectStore } from '../storage/object-store.js';
 import { CallAdmission } from '../stubs/call-order.js';
 import { DurableObjectId } from '../stubs/object-id.js';
@@ -185,7 +186,7 @@ export class Instance implements InstanceParts {
 
   async #serveRequest(request: BufferedRequest): Promise<BufferedResponse> {
     if (request.isRpc) {
-      return serveRpc(this.#object, request);
+      return serveRpc(this.#object, request, (error) => this.#countFailure(error));
     }
     const response = await this.#callHandler('fetch', createRequest(request));
     return bufferResponse(response, (state) => ({
@@ -264,13 +265,13 @@ export class Instance implements InstanceParts {
       // Each promise costs calls of Node's hooks.
       if (typeof reply === 'object') {
         Promise.resolve(reply)
-          .then((value) => (outcome = createOutcome(event, value)))
-          .catch((error: unknown) => (outcome = { error }));
+          .then((value) => (outcome = settleSection(section, createOutcome(event, value))))
+          .catch((error: unknown) => (outcome = settleSection(section, { error })));
       } else {
-        outcome = createOutcome(event, reply);
+        outcome = settleSection(section, createOutcome(event, reply));
       }
     } catch (error) {
-      outcome = { error };
+      outcome = settleSection(section, { error });
     }
   }
 
@@ -356,9 +357,16 @@ export class Instance implements InstanceParts {
       release,
       (error: unknown) => {
         release();
+        this.#countFailure(error);
         this.#reportFailure(error);
       },
     );
+  }
+
+  #countFailure(error: unknown): void {
+    if (!(error instanceof RefusedError)) {
+      this.committer.recordFailure();
+    }
   }
 
   #reportFailure(error: unknown): Failure {
@@ -368,6 +376,11 @@ export class Instance implements InstanceParts {
     }
     return describeFailure(error);
   }
+}
+
+function settleSection(section: Section, outcome: Outcome): Outcome {
+  section.isSettled = true;
+  return outcome;
 }
 
 function createOutcome({ kind }: TransactionalEvent, reply: unknown): Outcome {

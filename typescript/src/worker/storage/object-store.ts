@@ -25,10 +25,8 @@ const STORED_PAGE_BYTES = getKeyBytes(`${PAGE_KEY_PREFIX}00000000`) + PAGE_BYTES
 export const AUTO_RESPONSE_KEY = '\0autoResponse';
 
 export interface StoreOwner {
-  /** Runs before each read, and throws if the instance has ended. */
-  prepareRead(): void;
-  /** Runs before each write, and throws if the instance may not write. */
-  prepareWrite(): void;
+  /** Runs before each read and write, and throws if the running code may not use the store. */
+  prepareAccess(): void;
   abort(error: unknown): void;
 }
 
@@ -117,12 +115,12 @@ export class ObjectStore {
   }
 
   get(key: string): Uint8Array | undefined {
-    this.#owner.prepareRead();
+    this.#owner.prepareAccess();
     return this.#entries.get(key);
   }
 
   list(...range: Parameters<SortedEntries['list']>): Iterable<[string, Uint8Array]> {
-    this.#owner.prepareRead();
+    this.#owner.prepareAccess();
     return this.#entries.list(...range);
   }
 
@@ -174,7 +172,7 @@ export class ObjectStore {
 
   /** A running alarm stays stored until it succeeds, but is not visible. */
   getAlarm(): number | undefined {
-    this.#owner.prepareRead();
+    this.#owner.prepareAccess();
     return this.#isAlarmRunning ? undefined : this.#alarmMillis;
   }
 
@@ -207,7 +205,7 @@ export class ObjectStore {
   }
 
   executeSql(sql: string, bindings: readonly unknown[]): QueryResult {
-    this.#owner.prepareWrite();
+    this.#owner.prepareAccess();
     try {
       const hasOtherWrites = this.#writeCount > 0;
       return this.#getDatabase().execute(sql, bindings, this.#savepoints.length, hasOtherWrites);
@@ -225,14 +223,14 @@ export class ObjectStore {
   }
 
   getDatabaseBytes(): number {
-    this.#owner.prepareRead();
+    this.#owner.prepareAccess();
     return this.#getDatabase().getByteCount();
   }
 
   /** Adds a write whose key and value have `payloadBytes`, and whose local effect the caller applies. */
   addWrite(operation: Operation, payloadBytes: number): void {
     checkStackSpace('usual');
-    this.#owner.prepareWrite();
+    this.#owner.prepareAccess();
     const byteCount = this.#byteCount + payloadBytes + OPERATION_OVERHEAD_BYTES;
     if (byteCount > MAX_TRANSACTION_BYTES) {
       throw new RangeError(
@@ -251,7 +249,7 @@ export class ObjectStore {
    * @param isPlain whether it goes to a plain socket, which can share its frame with others
    */
   addOutput(operation: Operation, isPlain = false): void {
-    this.#owner.prepareWrite();
+    this.#owner.prepareAccess();
     const isLastInSavepoint =
       this.#operations.length > (this.#savepoints.at(-1)?.operationCount ?? 0);
     const last = isLastInSavepoint ? this.#operations.at(-1) : undefined;
@@ -269,7 +267,7 @@ export class ObjectStore {
 
   /** Runs `undo` if the current savepoint is rolled back. */
   addUndoAction(undo: () => void): void {
-    this.#owner.prepareRead();
+    this.#owner.prepareAccess();
     this.#savepoints.at(-1)?.undoActions.push(undo);
   }
 

@@ -76,6 +76,7 @@ function encodeError(error: unknown): Uint8Array {
 export async function serveRpc(
   target: object,
   request: BufferedRequest,
+  onError: (error: unknown) => void,
 ): Promise<BufferedResponse> {
   let body: Uint8Array;
   try {
@@ -86,6 +87,7 @@ export async function serveRpc(
     );
     body = encodeRpcValue('the result', { value }, MAX_RESPONSE_BYTES);
   } catch (error) {
+    onError(error);
     body = encodeError(error);
   }
   return { status: 200, headers: [], body };

@@ -11,7 +11,15 @@ import { fetch } from './fetch.js';
 import { installHeaders } from './headers.js';
 import { Request, Response } from './http.js';
 import { gatePromises } from './promise.js';
-import { clearTimer, scheduler, setInterval, setTimeout } from './timers.js';
+import { streamClasses } from './streams.js';
+import {
+  clearImmediate,
+  clearTimer,
+  scheduler,
+  setImmediate,
+  setInterval,
+  setTimeout,
+} from './timers.js';
 import {
   CloseEvent,
   WebSocket,
@@ -20,13 +28,13 @@ import {
 } from './web-socket.js';
 
 /** Cloudflare computes these synchronously, so no other event runs while an object awaits one. */
-function gateCryptography(): void {
-  const prototype = Object.getPrototypeOf(crypto.subtle) as Record<string, unknown>;
-  for (const [name, method] of Object.entries(prototype)) {
+function gateComputations(owner: object, names = Object.keys(owner)): void {
+  for (const name of names) {
+    const method: unknown = Reflect.get(owner, name);
     if (typeof method === 'function') {
-      prototype[name] = function (this: unknown, ...parameters: unknown[]) {
+      Reflect.set(owner, name, function (this: unknown, ...parameters: unknown[]) {
         return runComputation(() => Reflect.apply(method, this, parameters) as Promise<unknown>);
-      };
+      });
     }
   }
 }
@@ -35,7 +43,8 @@ export function installGlobals(): void {
   // As on Cloudflare, `Buffer.from(text).buffer` then has no data of other objects.
   Buffer.poolSize = 0;
   gatePromises();
-  gateCryptography();
+  gateComputations(Object.getPrototypeOf(crypto.subtle) as object);
+  gateComputations(WebAssembly, ['compile', 'instantiate']);
   installHeaders();
   const globals = {
     self: globalThis,
@@ -50,7 +59,10 @@ export function installGlobals(): void {
     setInterval,
     clearTimeout: clearTimer,
     clearInterval: clearTimer,
+    setImmediate,
+    clearImmediate,
     scheduler,
+    ...streamClasses,
   };
   for (const [name, value] of Object.entries(globals)) {
     Object.defineProperty(globalThis, name, { value, writable: true, configurable: true });

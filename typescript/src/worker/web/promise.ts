@@ -2,25 +2,32 @@
  * Passes every continuation of an object through its input gate, whatever has settled the promise.
  * See journal/decisions/script-transaction-ownership.md.
  */
-import { getCurrentContext, type Context } from '../input-gate.js';
+import { getCurrentContext } from '../input-gate.js';
+import type { Context } from '../section.js';
 
 type Reaction = ((value: unknown) => unknown) | null | undefined;
 
 const NativePromise = Promise;
 const nativeThen = Reflect.get(NativePromise.prototype, 'then');
 
-function gateReaction(reaction: Reaction, context: Context): Reaction {
-  if (typeof reaction !== 'function') {
-    return reaction;
-  }
+/** Calls `action` now if the gate admits it, and otherwise returns a promise of its later result. */
+export function runWhenAdmitted<Value>(
+  action: (value: Value) => unknown,
+  value: Value,
+  context: Context,
+): unknown {
   const { gate } = context.section;
-  return (value) => {
-    if (gate.admitsReaction(context)) {
-      return reaction(value);
-    }
-    const taskStart = new NativePromise<void>((resume) => gate.enqueueReaction(resume, context));
-    return nativeThen.call(taskStart, () => reaction(value));
-  };
+  if (gate.admitsReaction(context)) {
+    return action(value);
+  }
+  const taskStart = new NativePromise<void>((resume) => gate.enqueueReaction(resume, context));
+  return nativeThen.call(taskStart, () => action(value));
+}
+
+function gateReaction(reaction: Reaction, context: Context): Reaction {
+  return typeof reaction === 'function'
+    ? (value) => runWhenAdmitted(reaction, value, context)
+    : reaction;
 }
 
 function then(this: Promise<unknown>, onValue?: Reaction, onError?: Reaction): Promise<unknown> {

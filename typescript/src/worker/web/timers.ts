@@ -2,6 +2,7 @@
 import { AsyncResource } from 'node:async_hooks';
 import * as nativeTimers from 'node:timers';
 import { getCurrentContext, runInContext, runOutsideObject } from '../input-gate.js';
+import { runWhenAdmitted } from './promise.js';
 
 type Callback = (...parameters: unknown[]) => void;
 type Timer = number | NodeJS.Timeout;
@@ -42,7 +43,7 @@ function startTimer(isRepeating: boolean, callback: () => void, delayMillis?: nu
     nativeTimers.clearTimeout(timer);
     release?.();
   });
-  release = gate.owner.retain(() => clearTimer(id));
+  release = context.section.trackIo(() => clearTimer(id));
   return id;
 }
 
@@ -62,6 +63,28 @@ export function setTimeout(callback: Callback, delayMillis?: number, ...values: 
 
 export function setInterval(callback: Callback, delayMillis?: number, ...values: unknown[]): Timer {
   return startTimer(true, () => callback(...values), delayMillis);
+}
+
+const clearedImmediates = new WeakSet<NodeJS.Immediate>();
+
+/** Keeps the members of Node's function, which `util.promisify` reads. */
+export const setImmediate = new Proxy(nativeTimers.setImmediate, {
+  apply(target, _receiver, [callback, ...values]: [Callback, ...unknown[]]): NodeJS.Immediate {
+    const context = getCurrentContext();
+    if (context === undefined) {
+      return target(callback, ...values);
+    }
+    const runCallback = () => clearedImmediates.has(immediate) || callback(...values);
+    const immediate = target(() => runWhenAdmitted(runCallback, undefined, context));
+    return immediate;
+  },
+});
+
+export function clearImmediate(immediate: NodeJS.Immediate | undefined): void {
+  nativeTimers.clearImmediate(immediate);
+  if (immediate instanceof Object) {
+    clearedImmediates.add(immediate);
+  }
 }
 
 export const scheduler = {

@@ -84,6 +84,16 @@ export const handlers: Record<string, Handler | undefined> = {
       'CREATE TABLE blobs AS SELECT randomblob(2e6) FROM json_each(?)',
       '[1,2,3,4,5,6,7]',
     ),
+  startBackgroundWork({ ctx }) {
+    const digest = crypto.subtle.digest('SHA-256', new Uint8Array());
+    ctx.waitUntil(digest.then(() => ctx.storage.put('hashed', true)));
+    ctx.waitUntil(
+      ctx.storage.transaction(async (transaction) => {
+        await scheduler.wait(1);
+        await transaction.put('waited', true);
+      }),
+    );
+  },
   wakeAndRefuse({ ctx, waiters }, argument) {
     if (argument === 'write') {
       ctx.storage.kv.put('title', 'rolled back');

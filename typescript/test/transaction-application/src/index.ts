@@ -70,8 +70,15 @@ export class Vault extends TenureObject<Env> {
     return result instanceof Response ? result : Response.json(result ?? null);
   }
 
-  override webSocketMessage(socket: WebSocket): void {
+  throwError(): void {
+    throw new Error('thrown by a method');
+  }
+
+  override webSocketMessage(socket: WebSocket, message: string): void {
     socket.send(this.#instanceId);
+    if (message === 'throw') {
+      throw new Error('thrown by webSocketMessage');
+    }
   }
 
   override webSocketClose(): void {

@@ -1,6 +1,7 @@
 /** The commands of `fetch`. */
 import { AsyncLocalStorage } from 'node:async_hooks';
 import { stat } from 'node:fs/promises';
+import { setImmediate as setNodeImmediate } from 'node:timers';
 import * as timers from 'node:timers/promises';
 import { promisify } from 'node:util';
 import { getHeapStatistics } from 'node:v8';
@@ -9,6 +10,11 @@ import { broadcast, deleteObject, deliver, getConnections, RefusedError } from '
 import type { Scope } from './index.js';
 
 type Command = (scope: Scope, argument: string) => unknown;
+
+/** Cloudflare has no such function, so its types lack it. */
+interface Compiler {
+  compile(bytes: Uint8Array): Promise<unknown>;
+}
 
 const currentUser = new AsyncLocalStorage<string>();
 
@@ -97,7 +103,7 @@ export const requests: Record<string, Command | undefined> = {
     const write = new Promise<void>((resolve) => {
       const writeInTransaction = () => {
         if (ctx.storage.kv.get('balance') === undefined) {
-          setImmediate(writeInTransaction);
+          setNodeImmediate(writeInTransaction);
         } else {
           ctx.storage.kv.put('seen', true);
           resolve();
@@ -112,19 +118,68 @@ export const requests: Record<string, Command | undefined> = {
     await ctx.blockConcurrencyWhile(async () => work);
     return 'finished';
   },
+  async importStream({ ctx: { storage } }) {
+    const chunks = new Response(new Uint8Array(1 << 20)).body
+      ?.pipeThrough(new CompressionStream('gzip'))
+      .pipeThrough(new DecompressionStream('gzip'));
+    const content = new Response(chunks).arrayBuffer();
+    await storage.transaction(async () => storage.put('size', (await content).byteLength));
+  },
+  async incrementWithModule({ ctx: { storage } }) {
+    const count = (await storage.get<number>('count')) ?? 0;
+    await (WebAssembly as unknown as Compiler).compile(
+      new Uint8Array([0, 0x61, 0x73, 0x6d, 1, 0, 0, 0]),
+    );
+    await storage.put('count', count + 1);
+  },
+  async incrementIn({ ctx: { storage } }, place) {
+    const increment = async () =>
+      storage.put('count', ((await storage.get<number>('count')) ?? 0) + 1);
+    if (place === 'stream') {
+      const chunks = new Response('text').body
+        ?.pipeThrough(new CompressionStream('gzip'))
+        .pipeThrough(new DecompressionStream('gzip'));
+      await chunks?.pipeTo(new WritableStream({ write: increment }));
+    } else if (place === 'immediate') {
+      await new Promise((resolve) => setImmediate(() => resolve(increment())));
+    } else if (place === 'callback') {
+      await new Promise((resolve) => gzip('text', () => resolve(increment())));
+    } else if (place === 'request') {
+      await increment();
+    } else {
+      await storage.transaction(async (transaction) => {
+        const count = (await transaction.get<number>('count')) ?? 0;
+        await scheduler.wait(2);
+        await transaction.put('count', count + 1);
+      });
+    }
+  },
+  async hashChunks({ ctx: { storage } }) {
+    for (let index = 0; index < 14; index++) {
+      await crypto.subtle.digest('SHA-256', new Uint8Array());
+      await storage.put('chunk', new Uint8Array(1 << 20));
+    }
+  },
+  callFailingMethod: ({ ctx, env }) =>
+    env.VAULTS.get(ctx.id)
+      .throwError()
+      .catch(() => null),
   async poll({ ctx: { storage }, waiters }) {
     await new Promise<void>((resolve) => waiters.push(resolve));
     storage.kv.put('polled', true);
+    waiters.splice(0).forEach((wake) => wake());
     return storage.kv.get('title') ?? 'none';
   },
   wake({ ctx, waiters }) {
     ctx.storage.kv.put('woken', true);
     waiters.splice(0).forEach((wake) => wake());
   },
-  wakeAndRollBack: ({ ctx, waiters }) =>
+  wakeAndRollBack: ({ ctx, waiters }, awaitsPoll) =>
     rollBackAfter(ctx, () => {
       waiters.splice(0).forEach((wake) => wake());
-      return scheduler.wait(1);
+      return awaitsPoll === ''
+        ? scheduler.wait(1)
+        : new Promise<void>((wake) => waiters.push(wake));
     }),
   async incrementWithDigest({ ctx: { storage } }) {
     const count = (await storage.get<number>('count')) ?? 0;

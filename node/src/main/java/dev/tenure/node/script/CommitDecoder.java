@@ -64,6 +64,7 @@ final class CommitDecoder {
                 0,
                 isBusy,
                 0,
+                0,
                 other.byteCount));
       }
     }
@@ -80,6 +81,7 @@ final class CommitDecoder {
             releaseSequence,
             isBusy,
             message.path("autoResponseMillis").longValue(0),
+            message.path("failureCount").intValue(0),
             decoder.byteCount));
     return commits;
   }

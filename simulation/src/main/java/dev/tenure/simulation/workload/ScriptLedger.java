@@ -318,6 +318,7 @@ public final class ScriptLedger {
             releaseSequence,
             isBusy,
             0,
+            0,
             100L * operations.size()));
     operations = new ArrayList<>();
   }

@@ -57,7 +57,7 @@ class ScriptEvictionTest {
         @Override
         public void sendEvent(long eventId, ScriptEvent event) {
           listener.handleCommit(
-              new ScriptCommit(eventId, Principal.SYSTEM, List.of(), result, 0, true, 0, 0));
+              new ScriptCommit(eventId, Principal.SYSTEM, List.of(), result, 0, true, 0, 0, 0));
         }
 
         @Override

@@ -207,6 +207,7 @@ class ScriptSalvageTest {
               0,
               false,
               0,
+              0,
               100);
       loop.post((index + 1) * 1_000_000L, () -> listener.handleCommit(commit));
     }

@@ -71,6 +71,7 @@ final class ScriptPipeline {
   private final ActorHandle actor;
   private final ScriptHost host;
   private final Mailbox mailbox;
+  private final ActorCounters counters;
   private final Runnable requestTurn;
 
   /** Outlasts the instances, as the sockets do. */
@@ -99,7 +100,13 @@ final class ScriptPipeline {
     }
   }
 
-  ScriptPipeline(ActorHandle actor, ScriptHost host, Mailbox mailbox, Runnable requestTurn) {
+  ScriptPipeline(
+      ActorHandle actor,
+      ScriptHost host,
+      Mailbox mailbox,
+      ActorCounters counters,
+      Runnable requestTurn) {
+    this.counters = counters;
     this.actor = actor;
     this.host = host;
     this.mailbox = mailbox;
@@ -302,6 +309,7 @@ final class ScriptPipeline {
 
     private long largestCommitBytes;
     private long lastEventNanos;
+    private int lastFailureCount;
     private long unstartedBytes;
     private long lastEventId;
     private boolean hasExclusiveEvent;
@@ -322,6 +330,8 @@ final class ScriptPipeline {
 
     @Override
     public void handleCommit(ScriptCommit commit) {
+      lastFailureCount = commit.countFailures();
+      counters.handlerFailureTotal += lastFailureCount;
       // An instance exceeds its window by one commit, which may be a large response.
       largestCommitBytes = Math.max(commits.isEmpty() ? 0 : largestCommitBytes, commit.byteCount());
       if (commits.getByteCount() - largestCommitBytes
@@ -336,6 +346,10 @@ final class ScriptPipeline {
     @Override
     public void handleLoss(ScriptHost.Loss cause) {
       loss = cause;
+      // A handler that has aborted the instance is counted by its last commit.
+      if (cause.isOwnFailure() && lastFailureCount == 0) {
+        counters.handlerFailureTotal++;
+      }
       requestTurn.run();
     }
 

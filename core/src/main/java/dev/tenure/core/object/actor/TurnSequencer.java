@@ -100,7 +100,11 @@ final class TurnSequencer implements ObjectTurn.Listener {
     this.script =
         definition.factory() instanceof ScriptObject.Factory(var hosts)
             ? new ScriptPipeline(
-                actor, hosts.apply(host.getContext().shardIndex()), mailbox, this::requestTurn)
+                actor,
+                hosts.apply(host.getContext().shardIndex()),
+                mailbox,
+                host.getCounters(),
+                this::requestTurn)
             : null;
   }
 

@@ -7,6 +7,7 @@ import dev.tenure.api.RefusedException;
 import dev.tenure.api.Response;
 import dev.tenure.core.session.LargeMessage;
 import dev.tenure.core.session.endpoint.PlainMessage;
+import dev.tenure.wire.ErrorCode;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param releaseSequence what to report once it has passed the output gate, or 0
  * @param isBusy whether the instance holds timers, I/O or sockets that would end with it
  * @param autoResponseMillis when the runtime has answered the event's message itself, or 0
+ * @param failureCount how many handlers have thrown, other than the one of {@code result}
  */
 public record ScriptCommit(
     long eventId,
@@ -29,8 +31,17 @@ public record ScriptCommit(
     long releaseSequence,
     boolean isBusy,
     long autoResponseMillis,
+    int failureCount,
     long byteCount) {
   public static final long NO_EVENT = 0;
+
+  /** Counts the handlers that have thrown. As in Java, a refusal is no failure. */
+  public int countFailures() {
+    RefusedException refusal = result == null ? null : result.refusal();
+    boolean hasFailed =
+        refusal != null && refusal.getCode().equals(ErrorCode.HANDLER_FAILED.getCode());
+    return failureCount + (hasFailed ? 1 : 0);
+  }
 
   /** What operations act on, inside their transaction. */
   public interface Target {
