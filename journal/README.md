@@ -6,7 +6,7 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 - [decisions/](decisions) has one file for each design decision or measurement: the problem, every option with its numbers, and the wrong guesses.
   They are listed below.
 - [bugs/](bugs) has one file for each bug, named after its symptom, with the cause, the fix and the test. Search them with `grep -ril WORD journal/bugs`.
-  Open bugs are in the [known issues](../docs/known-issues.md).
+  Open bugs are in the [known issues](../README.md#known-issues).
 
 ## Architecture
 

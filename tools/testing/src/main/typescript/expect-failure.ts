@@ -1,5 +1,5 @@
 /**
- * Runs `test`, which asserts the correct behavior for an entry of docs/known-issues.md. Rejects if
+ * Runs `test`, which asserts the correct behavior for a known issue of the README. Rejects if
  * it passes, or if it fails with an error whose message lacks `expectedMessage`.
  */
 export async function expectFailure(expectedMessage: string, test: () => unknown): Promise<void> {
@@ -11,5 +11,5 @@ export async function expectFailure(expectedMessage: string, test: () => unknown
       cause: error,
     });
   }
-  throw new Error('the test passed: remove expectFailure and its entry in docs/known-issues.md');
+  throw new Error('the test passed: remove expectFailure and its known issue in README.md');
 }

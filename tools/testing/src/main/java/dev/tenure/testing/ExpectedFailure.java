@@ -8,8 +8,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
- * Marks a test that asserts the correct behavior for an entry of docs/known-issues.md. The test
- * runs, and fails the build if it passes or if it fails for another reason.
+ * Marks a test that asserts the correct behavior for a known issue of the README. The test runs,
+ * and fails the build if it passes or if it fails for another reason.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)

@@ -40,6 +40,6 @@ final class ExpectedFailureExtension implements InvocationInterceptor {
           failure);
     }
     throw new AssertionError(
-        "the test passed: remove @ExpectedFailure and its entry in docs/known-issues.md");
+        "the test passed: remove @ExpectedFailure and its known issue in README.md");
   }
 }
