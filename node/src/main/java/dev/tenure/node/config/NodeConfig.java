@@ -12,6 +12,7 @@ import dev.tenure.node.admin.AdminAccess;
 import dev.tenure.node.common.HostPort;
 import dev.tenure.node.common.OpenFileBudget;
 import dev.tenure.node.common.OperatorException;
+import dev.tenure.node.common.Urls;
 import dev.tenure.node.disk.SyncMode;
 import dev.tenure.node.gateway.GatewayConfig;
 import dev.tenure.node.gateway.OriginPolicy;

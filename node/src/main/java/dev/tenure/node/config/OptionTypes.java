@@ -1,6 +1,7 @@
 package dev.tenure.node.config;
 
 import dev.tenure.node.common.HostPort;
+import dev.tenure.node.common.Urls;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;

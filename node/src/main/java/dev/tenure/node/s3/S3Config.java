@@ -1,6 +1,6 @@
 package dev.tenure.node.s3;
 
-import dev.tenure.node.config.Urls;
+import dev.tenure.node.common.Urls;
 import java.net.URI;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;

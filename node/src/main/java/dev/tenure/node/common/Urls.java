@@ -1,4 +1,4 @@
-package dev.tenure.node.config;
+package dev.tenure.node.common;
 
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -7,7 +7,7 @@ import java.net.URISyntaxException;
 public final class Urls {
   private Urls() {}
 
-  static URI parse(String text) {
+  public static URI parse(String text) {
     try {
       return new URI(text);
     } catch (URISyntaxException e) {
