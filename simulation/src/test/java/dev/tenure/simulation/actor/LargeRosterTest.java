@@ -29,6 +29,9 @@ class LargeRosterTest {
     var joiner = new TestSocket(fleet, fleet.findOwner(FIRST), FIRST, hello);
     joiner.setClientReading(false);
     fleet.runFor(Duration.ofSeconds(1));
+    // The backlog is checked when its Confirm is queued.
+    joiner.startSend("put a 1");
+    fleet.runFor(Duration.ofSeconds(1));
 
     joiner.setClientReading(true);
     fleet.runFor(Duration.ofSeconds(1));
