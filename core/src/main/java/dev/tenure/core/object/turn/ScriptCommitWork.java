@@ -6,6 +6,7 @@ import dev.tenure.core.object.script.ScriptCommit;
 import dev.tenure.core.object.turn.ScriptObject.Application;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.wire.ErrorCode;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -117,17 +118,17 @@ public record ScriptCommitWork(
   /** Returns whether the instance and the host still agree. */
   private boolean apply(ObjectRuntime runtime, ScriptObject object) {
     return switch (cause) {
-      case null -> applyAlone(runtime, object, commit.principal(), null) == null;
+      case null -> applyAlone(runtime, object, commit.principal(), List.of()) == null;
       case HttpWork request -> applyToRequest(runtime, object, request);
       case ScriptAlarmWork alarm -> {
-        boolean isApplied = applyAlone(runtime, object, Principal.SYSTEM, null) == null;
+        boolean isApplied = applyAlone(runtime, object, Principal.SYSTEM, List.of()) == null;
         if (!isApplied || commit.result() != null) {
           alarm.retryIfStillSet(runtime);
         }
         yield isApplied;
       }
       case SocketWork.Close detachment -> {
-        boolean isApplied = applyAlone(runtime, object, Principal.SYSTEM, null) == null;
+        boolean isApplied = applyAlone(runtime, object, Principal.SYSTEM, List.of()) == null;
         detachment.run(runtime);
         yield isApplied;
       }
@@ -149,10 +150,10 @@ public record ScriptCommitWork(
     // The socket has closed meanwhile. Only work that is deduplicated needs its own transaction.
     return application == Application.NO_HANDLER_RAN
         && (work instanceof SocketWork.Plain || work instanceof SocketWork.Query)
-        && applyAlone(runtime, object, Principal.SYSTEM, null) == null;
+        && applyAlone(runtime, object, Principal.SYSTEM, List.of()) == null;
   }
 
-  /** A request that continues stores the marker of {@link HttpWork} with its first commit. */
+  /** A request that continues stores the markers of {@link HttpWork} with its first commit. */
   private boolean applyToRequest(ObjectRuntime runtime, ScriptObject object, HttpWork request) {
     Response response = commit.result() == null ? null : commit.result().response();
     if (response != null) {
@@ -168,12 +169,8 @@ public record ScriptCommitWork(
       return object.runWithCommit(commit, respond) == Application.APPLIED
           || commit.operations().isEmpty();
     }
-    String key = request.http().idempotencyKey();
-    Operation marker =
-        key == null || request.hasApplied()
-            ? null
-            : new Operation.IdempotentRequest(key, Bytes.EMPTY);
-    Refusal refusal = applyAlone(runtime, object, request.http().principal(), marker);
+    Refusal refusal =
+        applyAlone(runtime, object, request.http().principal(), request.createMarkers());
     if (refusal != null) {
       request.refuse(runtime, refusal);
     } else {
@@ -183,7 +180,7 @@ public record ScriptCommitWork(
   }
 
   private @Nullable Refusal applyAlone(
-      ObjectRuntime runtime, ScriptObject object, Principal principal, @Nullable Operation marker) {
+      ObjectRuntime runtime, ScriptObject object, Principal principal, List<Operation> markers) {
     HandlerTransaction transaction = runtime.begin(principal, false);
     var refusals = new Refusal[1];
     object.runWithCommit(
@@ -191,8 +188,8 @@ public record ScriptCommitWork(
     if (refusals[0] != null) {
       LOGGER.warn(
           "refusing a transaction of {}: {}", runtime.getObjectId(), refusals[0].error().message());
-    } else if (marker != null) {
-      transaction.applyUnchecked(marker);
+    } else {
+      markers.forEach(transaction::applyUnchecked);
     }
     transaction.commit();
     return refusals[0];
