@@ -2,7 +2,6 @@ package dev.tenure.cli.model;
 
 import dev.tenure.core.CoreConfig;
 import dev.tenure.core.object.actor.Application;
-import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.node.s3.BucketUrl;
 import dev.tenure.simulation.check.BucketInvariant;
 import dev.tenure.simulation.check.Violation;
@@ -11,10 +10,13 @@ import dev.tenure.simulation.fleet.SimulationConfigs;
 import dev.tenure.simulation.port.BucketFaults;
 import dev.tenure.simulation.port.BucketStore;
 import dev.tenure.simulation.port.World;
+import dev.tenure.wire.FormatVersion;
+import dev.tenure.wire.SupportedVersions;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The simulated system of one seed: a fleet, its stores, and the operator's command line. */
 final class Deployment {
@@ -33,7 +35,12 @@ final class Deployment {
   private final Map<BucketUrl, BucketStore> stores = new HashMap<>();
   private final EventLog log;
 
-  Deployment(World world, EventLog log, ObjectDefinition definition) {
+  private final int latestSchemaVersion;
+  private int schemaVersion = 1;
+
+  Deployment(World world, EventLog log, ReferenceModel model, Set<Operation> operations) {
+
+    latestSchemaVersion = operations.contains(Operation.DEPLOY) ? 2 : 1;
     this.world = world;
     this.log = log;
     coroutines = new Coroutines(world);
@@ -42,13 +49,33 @@ final class Deployment {
             world,
             getStore(BucketUrl.parse(CLUSTER_URL)),
             drawConfig(world),
-            _ -> Application.of(definition));
+            _ -> Application.of(RecordingObject.createDefinition(model, schemaVersion)));
+    if (operations.contains(Operation.UPGRADE)) {
+      setMaxFormat(FormatVersion.MIN_ENABLED);
+    }
     fleet.setShardCounts(List.of(1, 1, 2));
     commandFaults.hasS3Latency = world.drawChance(0.5);
     for (int index = 0; index < 3; index++) {
       fleet.addNode("zone-" + index).getBucketFaults().hasS3Latency = commandFaults.hasS3Latency;
     }
     log.print("%s", fleet.getConfig());
+  }
+
+  /** Gives each node the latest format and schema version from its next start on. */
+  void startRollout() {
+    log.print("the rollout starts");
+    schemaVersion = latestSchemaVersion;
+    setMaxFormat(SupportedVersions.LOCAL.maxFormat());
+  }
+
+  private void setMaxFormat(int maxFormat) {
+    CoreConfig config = fleet.getConfig();
+    fleet.setConfig(
+        new CoreConfig(
+            config.cluster().withMaxFormat(maxFormat),
+            config.activation(),
+            config.actor(),
+            config.routing()));
   }
 
   /** The objects outgrow the smallest memory limit, under which nodes rightly refuse them. */

@@ -34,6 +34,7 @@ final class Faults {
   private final ReferenceModel model;
   private final Clients clients;
   private final EventLog log;
+  private boolean isBusy;
   private final Map<Operation, Runnable> faults = new EnumMap<>(Operation.class);
   private final List<DataDirectory> missingDisks = new ArrayList<>();
   private final Map<String, List<byte[]>> earlierHeads = new HashMap<>();
@@ -83,7 +84,37 @@ final class Faults {
         });
   }
 
+  /** Restarts the nodes one by one, between the faults. */
+  void rollOut() {
+    coroutines.sleepBetween(1000, 30_000);
+    deployment.startRollout();
+    for (SimulatedNode node : List.copyOf(fleet.getNodes())) {
+      coroutines.sleepBetween(1000, 10_000);
+      runExclusively(
+          () -> {
+            if (node.isRunning() && world.drawChance(0.5)) {
+              restartCleanly(node);
+            } else if (node.isRunning()) {
+              node.kill();
+              node.start();
+            }
+          });
+    }
+    log.countPath("rolled_out");
+  }
+
   void injectFault() {
+    runExclusively(this::runRandomFault);
+  }
+
+  private void runExclusively(Runnable step) {
+    coroutines.waitUntil("no fault is running", () -> !isBusy, Duration.ofHours(1));
+    isBusy = true;
+    step.run();
+    isBusy = false;
+  }
+
+  private void runRandomFault() {
     if (!faults.isEmpty()) {
       Operation operation = world.drawElement(List.copyOf(faults.keySet()));
       log.print("fault %s", operation);

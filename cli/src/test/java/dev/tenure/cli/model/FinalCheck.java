@@ -1,6 +1,7 @@
 package dev.tenure.cli.model;
 
 import dev.tenure.simulation.check.Violation;
+import dev.tenure.wire.SupportedVersions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -22,6 +23,7 @@ record FinalCheck(
     long settledNanos = deployment.world.getNowNanos() + SETTLE_DURATION.toNanos();
     faults.returnAllDisks();
     deployment.coroutines.sleep(Duration.ofNanos(settledNanos - deployment.world.getNowNanos()));
+    deployment.requireSuccess("enable-format " + SupportedVersions.LOCAL.maxFormat());
     if (model.getObjects().stream().anyMatch(object -> clients.read(object).isEmpty())) {
       operator.resumeCreations();
     }
@@ -54,6 +56,12 @@ record FinalCheck(
       model.checkErasure(object, deployment.fleet.getBucket(), _ -> true);
     }
     operator.checkClusterRestore();
+    operator.abortBatches();
+    String status = deployment.requireSuccess("status").output();
+    if (status.contains("tenure repair") || status.contains("abort-batch")) {
+      throw new Violation("progress", "the advised commands have not ended a problem: %s", status);
+    }
+    operator.checkBackup();
   }
 
   /** Takes the way forward for each object that does not answer, and returns true if all do. */

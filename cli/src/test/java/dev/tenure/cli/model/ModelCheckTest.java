@@ -154,6 +154,18 @@ class ModelCheckTest {
     assertViolation("cut", () -> model.checkCut(createCut(target, delivered)));
   }
 
+  @Test
+  void rejectsACutThatLacksAnObjectWhichIsDeletedAfterItsHold() {
+    advanceTime();
+    var run = new Interval(advanceTime().getStartNanos());
+    model.recordHold();
+    advanceTime();
+    object.recordChange(new Change.Deletion(advanceTime()));
+    run.closeAt(world.getNowNanos());
+
+    assertViolation("cut", () -> model.checkCut(new Cut("the export", run, Map.of())));
+  }
+
   private static Cut createCut(ObjectModel onlyObject, State content) {
     return new Cut(
         "the export",

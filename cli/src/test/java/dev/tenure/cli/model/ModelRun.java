@@ -34,7 +34,7 @@ final class ModelRun {
     operations.retainAll(allowedOperations);
     log.print("seed %d has %s", seed, operations);
     model = new ReferenceModel(log, world.getRandom().nextInt(2, 5));
-    deployment = new Deployment(world, log, RecordingObject.createDefinition(model));
+    deployment = new Deployment(world, log, model, operations);
     model.observeBucket(deployment.fleet.getBucket());
   }
 
@@ -62,6 +62,9 @@ final class ModelRun {
     deployment.coroutines.sleep(Duration.ofSeconds(5));
     var loops = new ArrayList<CompletableFuture<Void>>();
     loops.add(startLoop(faults::injectFault, 12_000));
+    if (operations.contains(Operation.UPGRADE) || operations.contains(Operation.DEPLOY)) {
+      loops.add(deployment.coroutines.start(faults::rollOut));
+    }
     loops.add(startLoop(operator::runRandomCommand, 3000));
     if (operations.contains(Operation.SECOND_OPERATOR)) {
       loops.add(startLoop(operator::runRandomCommand, 3000));

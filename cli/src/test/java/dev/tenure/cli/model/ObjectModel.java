@@ -309,6 +309,48 @@ final class ObjectModel {
         new Observation("the creation", created, null, firstAttempt.extendThrough(command)), read);
   }
 
+  /**
+   * Checks that {@code cut} has the object as it was, if only operators have erased it, and after
+   * {@code holdNanos}.
+   */
+  void checkHeldState(Observation cut, long holdNanos) {
+    Observation earlier =
+        observations.reversed().stream()
+            .filter(each -> each.interval().precedes(cut.interval()))
+            .findFirst()
+            .orElse(null);
+    if (earlier == null || earlier.state().isDeleting() || maySalvage(Write.Kind.DELETE, 0)) {
+      return;
+    }
+    Interval between = earlier.interval().extendThrough(cut.interval());
+    boolean hasOtherCause =
+        mayBeDamaged(between)
+            || hasChange(
+                between,
+                change ->
+                    !(change instanceof Change.Purge)
+                        && !(change instanceof Change.Deletion
+                            && change.interval().getStartNanos() > holdNanos))
+            || writes.stream()
+                .anyMatch(
+                    write ->
+                        write.isSelfDeletion() && write.timeNanos() >= between.getStartNanos());
+    if (hasOtherCause) {
+      return;
+    } else if (cut.state().isDeleting()
+        || !cut.state().writes().containsAll(earlier.state().writes())) {
+      throw new Violation(
+          "cut",
+          "%s has %s of %s, which was %s before its deletion",
+          cut,
+          cut.state(),
+          id,
+          earlier.state());
+    } else if (hasChange(between, Change.Deletion.class::isInstance)) {
+      log.countPath("cut_beside_deletion");
+    }
+  }
+
   private void checkNothingIsMissing(Observation earlier, Observation later) {
     Interval between = earlier.interval().extendThrough(later.interval());
     for (Write write : earlier.state().writes()) {

@@ -31,5 +31,11 @@ enum Operation {
   LOSE_HEAD,
   CORRUPT_HEAD,
   ROLL_BACK_HEAD,
-  LOSE_WITNESS
+  LOSE_WITNESS,
+  /** A batch that a killed command has left is given up. */
+  ABORT_BATCH,
+  /** The nodes start with the previous format, and each gets the latest at some restart. */
+  UPGRADE,
+  /** Each node gets the next schema version at some restart. */
+  DEPLOY
 }

@@ -21,6 +21,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -30,6 +32,8 @@ import java.util.stream.Collectors;
 final class Operator {
   /** A node gives a command up after 60 s, and a bucket write can land 30 s late. */
   private static final long OWNER_COMMAND_NANOS = Duration.ofSeconds(60).toNanos();
+
+  private static final Pattern BATCH_ADVICE = Pattern.compile("abort-batch [0-9a-f-]+");
 
   private static final long LATE_WRITE_NANOS = Duration.ofSeconds(31).toNanos();
 
@@ -76,6 +80,7 @@ final class Operator {
         Operation.REPAIR,
         () -> repairObject(drawObject(), world.drawChance(0.4), drawWaitCount(30)));
     commands.put(Operation.COLLECT, this::collectGarbage);
+    commands.put(Operation.ABORT_BATCH, this::abortBatches);
     commands.keySet().retainAll(operations);
   }
 
@@ -89,6 +94,33 @@ final class Operator {
   void resumeCreations() {
     List.copyOf(unfinishedCreations)
         .forEach(each -> runCreation(each, CommandProcess.NEVER_KILLED, null));
+  }
+
+  /** Follows the advice of {@code status} for each unfinished batch. */
+  void abortBatches() {
+    BATCH_ADVICE
+        .matcher(deployment.runCommand("status").output())
+        .results()
+        .map(MatchResult::group)
+        .distinct()
+        .forEach(deployment::runCommand);
+  }
+
+  /** Checks that a cluster without faults and problems has a backup. */
+  void checkBackup() {
+    String replacements =
+        model.getObjects().stream()
+            .filter(
+                object ->
+                    object.mayBeDamaged(new Interval(0))
+                        || object.hasChange(new Interval(0), Change.DiskLoss.class::isInstance))
+            .map(object -> " --replace " + object.getId())
+            .collect(Collectors.joining());
+    deployment.requireSuccess(
+        "backup --backup-bucket "
+            + Deployment.BACKUP_URL
+            + " --keep-generations 1000"
+            + replacements);
   }
 
   /** Checks that a cluster which is restored from the latest known generation equals it. */
@@ -107,6 +139,14 @@ final class Operator {
         throw new Violation(
             "cut", "%s is restored as %s from %s", object.getId(), state, expected.source());
       }
+    }
+    if (deployment
+            .requireSuccess("verify --json " + target)
+            .parseOutput()
+            .get("objectsWithoutWitness")
+            .asLong()
+        > 0) {
+      throw new Violation("damaged", "the restored cluster lacks a witness");
     }
     log.countPath("cluster_restored");
   }

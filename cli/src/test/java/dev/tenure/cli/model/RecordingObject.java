@@ -28,10 +28,10 @@ final class RecordingObject implements DurableObject {
     this.model = model;
   }
 
-  static ObjectDefinition createDefinition(ReferenceModel model) {
+  static ObjectDefinition createDefinition(ReferenceModel model, int schemaVersion) {
     return new ObjectDefinition(
         TYPE,
-        1,
+        schemaVersion,
         context -> new RecordingObject(context, model),
         new AccessRule.Public(),
         task -> task.payload());
@@ -88,7 +88,7 @@ final class RecordingObject implements DurableObject {
     // Each object of a name starts at the same position.
     Position position = context.getPosition();
     storeMarker(
-        "delete-" + (position.sequence() == 0 ? context.getTime() : position),
+        Write.OPERATOR_DELETION_PREFIX + (position.sequence() == 0 ? context.getTime() : position),
         Write.Kind.DELETE,
         null);
   }

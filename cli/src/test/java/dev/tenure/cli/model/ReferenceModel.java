@@ -5,6 +5,7 @@ import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.bucket.Envelope;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.core.storage.history.HoldKeys;
 import dev.tenure.simulation.check.Violation;
 import dev.tenure.simulation.port.BucketStore;
 import dev.tenure.simulation.port.World;
@@ -18,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -38,6 +40,7 @@ final class ReferenceModel {
   private final Map<String, Long> uploadNanosByValue = new HashMap<>();
   private final Map<Write, Long> rewindNanosByWrite = new HashMap<>();
   private final Set<String> durableValues = new HashSet<>();
+  private final NavigableSet<Long> holdNanos = new TreeSet<>();
 
   ReferenceModel(EventLog log, int objectCount) {
     this.world = log.world();
@@ -134,7 +137,10 @@ final class ReferenceModel {
   /** Follows which writes have reached the bucket, and which heads are written. */
   void observeBucket(BucketStore bucket) {
     bucket.addObserver(
-        (key, _, body) -> {
+        (key, previousBody, body) -> {
+          if (previousBody == null && key.startsWith(HoldKeys.HOLD_PREFIX)) {
+            recordHold();
+          }
           List<String> values = body == null ? List.of() : findValues(key, body);
           values.forEach(value -> uploadNanosByValue.putIfAbsent(value, world.getNowNanos()));
           // A chunk may be an orphan.
@@ -145,6 +151,10 @@ final class ReferenceModel {
                 .forEach(object -> object.recordHeadWrite(world.getNowNanos()));
           }
         });
+  }
+
+  void recordHold() {
+    holdNanos.add(world.getNowNanos());
   }
 
   /** Records the loss of all disks. It may also take a salvaged write's second application. */
@@ -163,10 +173,16 @@ final class ReferenceModel {
    * Checks that {@code cut} has every earlier write, and each follow-up together with its cause.
    */
   void checkCut(Cut cut) {
+    // The hold of a concurrent command only weakens the check.
+    Long lastHoldNanos = holdNanos.floor(cut.interval().getEndNanos());
     for (ObjectModel object : objects.values()) {
       Cut.Line line = cut.getLine(object.getId());
-      object.checkObservation(
-          new Observation(cut.source(), line.state(), line.position(), cut.interval()));
+      var observation =
+          new Observation(cut.source(), line.state(), line.position(), cut.interval());
+      if (lastHoldNanos != null && lastHoldNanos >= cut.interval().getStartNanos()) {
+        object.checkHeldState(observation, lastHoldNanos);
+      }
+      object.checkObservation(observation);
     }
     for (Cut.Line line : cut.lines().values()) {
       for (Write write : line.state().writes()) {

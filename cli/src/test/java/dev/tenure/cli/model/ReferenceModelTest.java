@@ -43,6 +43,7 @@ class ReferenceModelTest {
           "model_client_diverged",
           "model_cluster_restored",
           "model_cut_with_pending_send",
+          "model_rolled_out",
           "model_erasure_checked_in_bucket",
           "model_delete_exit_0",
           "model_import_exit_0",
@@ -54,6 +55,8 @@ class ReferenceModelTest {
   private static final List<String> RARE_EVENTS =
       List.of(
           "model_creation_resumed",
+          "model_cut_beside_deletion",
+          "model_abort-batch_exit_0",
           "model_creation_resumed_after_deletion",
           "model_pending_work_recreated",
           "model_lost_write_kept",

@@ -22,6 +22,9 @@ record Write(int id, ObjectId objectId, String workId, Kind kind, ObjectId targe
     DELETE
   }
 
+  /** Starts the work id of a run of {@code onDelete}. */
+  static final String OPERATOR_DELETION_PREFIX = "delete-";
+
   /** Matches {@link #getMarker} and {@link #getSecret}. */
   static final Pattern VALUE_PATTERN = Pattern.compile("<[ws](\\d+)>");
 
@@ -38,6 +41,11 @@ record Write(int id, ObjectId objectId, String workId, Kind kind, ObjectId targe
   /** Returns the work id of the message, alarm or task that this write starts. */
   String getFollowUpId() {
     return "after-" + id;
+  }
+
+  /** Whether a request has deleted the object, and not an operator. */
+  boolean isSelfDeletion() {
+    return kind == Kind.DELETE && !workId.startsWith(OPERATOR_DELETION_PREFIX);
   }
 
   boolean hasFollowUp() {
