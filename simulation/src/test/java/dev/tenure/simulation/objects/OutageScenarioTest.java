@@ -143,6 +143,26 @@ class OutageScenarioTest {
         .contains("until the bucket works again");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"ERROR", "HANG"})
+  void runningObjectsAreJoinedThroughAnyNodeBesideAFailedLink(BucketFaults.Outage outage) {
+    var notes = new NoteFleet(5);
+    IntStream.range(0, 40)
+        .forEach(index -> notes.subscribe(NoteFleet.getId(index), new SessionListener() {}));
+    startOutage(notes, outage);
+    notes.fleet.getNetwork().blockLinks(List.of(0), List.of(1));
+    notes.fleet.getNetwork().blockLinks(List.of(1), List.of(0));
+    notes.fleet.runFor(Duration.ofSeconds(5));
+
+    var outcomes = new ArrayList<InvocationResult.Final>();
+    for (int index = 0; index < 400; index++) {
+      notes.submit(NoteFleet.getId(index % 40), "PUT", "a", "2", null, outcomes::add);
+    }
+    notes.fleet.runFor(Duration.ofSeconds(5));
+
+    assertThat(outcomes).hasSize(400).hasOnlyElementsOfType(InvocationResult.Answered.class);
+  }
+
   private static NoteFleet openObjects(ActivationConfig config) {
     var notes = new NoteFleet(3, config);
     IntStream.range(0, OBJECT_COUNT).forEach(index -> notes.put(NoteFleet.getId(index), "a", "1"));

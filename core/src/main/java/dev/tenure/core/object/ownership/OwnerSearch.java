@@ -7,6 +7,7 @@ import dev.tenure.core.model.Member;
 import dev.tenure.core.model.Pending;
 import dev.tenure.core.peer.IndirectCaller;
 import dev.tenure.core.peer.Service;
+import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.PeerNetwork;
 import dev.tenure.core.storage.history.Fields;
 import dev.tenure.wire.ByteReader;
@@ -14,6 +15,7 @@ import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -39,6 +41,8 @@ public final class OwnerSearch {
 
   /** A peer that does not answer in this time is asked through other nodes. */
   private static final long DIRECT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final int MAX_DETOUR_COUNT = 3;
 
   private static final long REVOCATION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -114,10 +118,9 @@ public final class OwnerSearch {
     Countdown.runAll(
         listPeers(host),
         (member, onReplied) ->
-            askDirectly(
+            askWithDetour(
                 objectId,
                 member,
-                false,
                 answer -> {
                   if (answer == Answer.OWNER) {
                     owner.complete(Optional.of(member));
@@ -202,6 +205,58 @@ public final class OwnerSearch {
         ErrorCode.UNAVAILABLE,
         "the bucket lacks the latest head of %s, and node %s, which may run it, does not answer"
             .formatted(objectId, silent.peer().name()));
+  }
+
+  /** Asks through other peers too if the direct answer is late. The question has no effect. */
+  private void askWithDetour(ObjectId objectId, Member member, Consumer<Answer> callback) {
+    var answer = new Pending<Answer>();
+    var isDirectEnded = new Pending<Boolean>();
+    Consumer<Answer> onReply =
+        reply -> {
+          if (reply != Answer.SILENT) {
+            answer.complete(reply);
+          }
+        };
+    Cancellable detourTimer =
+        host.scheduler()
+            .schedule(
+                DIRECT_TIMEOUT_NANOS,
+                () ->
+                    askThroughPeers(
+                        objectId,
+                        member,
+                        onReply,
+                        () -> isDirectEnded.await(_ -> answer.complete(Answer.SILENT))));
+    answer.await(
+        result -> {
+          detourTimer.cancel();
+          callback.accept(result);
+        });
+    askDirectly(objectId, member, false, onReply.andThen(_ -> isDirectEnded.complete(true)));
+  }
+
+  private void askThroughPeers(
+      ObjectId objectId, Member member, Consumer<Answer> onReply, Runnable onDone) {
+    var intermediaries = new ArrayList<>(listPeers(host));
+    intermediaries.remove(member);
+    Collections.shuffle(intermediaries, host.node().random());
+    int detourCount = Math.min(MAX_DETOUR_COUNT, intermediaries.size());
+    callCount += detourCount;
+    var caller = new IndirectCaller(host.node().messenger(), host.scheduler());
+    Countdown.runAll(
+        intermediaries.subList(0, detourCount),
+        (intermediary, onReplied) ->
+            caller.call(
+                new IndirectCaller.Path(
+                    Address.ofObject(member.peer(), objectId), intermediary.peer()),
+                Service.OWNER_SEARCH,
+                encodeRequest(objectId, false),
+                TIMEOUT_NANOS - DIRECT_TIMEOUT_NANOS,
+                reply -> {
+                  onReply.accept(decodeAnswer(host, reply));
+                  onReplied.run();
+                }),
+        onDone);
   }
 
   private void askPossibleOwner(
