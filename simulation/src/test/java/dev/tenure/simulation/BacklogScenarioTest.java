@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +84,26 @@ class BacklogScenarioTest {
 
     assertThat(cluster.getEventCount("seal_transfer_paused")).isGreaterThan(10);
     assertThat(heapBytes.getMax()).isLessThan(6L * MAX_LOG_BYTES);
+    checkThatAllIsShipped();
+  }
+
+  @Test
+  void recoveryIndexesTheBacklogOnDisksThatItHasFilled() {
+    writeBacklog();
+    for (SimulatedNode node : cluster.getNodes()) {
+      Volume journal = node.getDirectory().getJournal();
+      journal.capacityBytes = journal.getUsedBytes() + 15L * FILE_BYTES;
+    }
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.getDirectory().getImages().replaceFiles(Map.of());
+      node.start();
+    }
+
+    cluster.endBucketOutage();
+    write();
+
+    assertThat(cluster.getEventCount("log_scanned")).isZero();
     checkThatAllIsShipped();
   }
 

@@ -213,7 +213,7 @@ final class ClosedLog implements TailSource {
     } else if (cache.tryRetainBytes(block.weight())) {
       cachedBytes += block.weight();
       addBlock(block);
-    } else if (files.isWritable()) {
+    } else if (files.isWritableForRecovery()) {
       files.writeBlock(
           lease.incarnation(),
           List.of(block),

@@ -97,8 +97,13 @@ final class IndexFiles {
 
   /** An earlier release would never delete the files, and the journal needs the space more. */
   boolean isWritable() {
+    return isWritableForRecovery() && context.copies().getSpareDiskBytes() > 0;
+  }
+
+  /** A closed log may use the reserve of the disk, because only its drain frees the journal. */
+  boolean isWritableForRecovery() {
     return cluster.enabledFormat().isLatest()
-        && context.copies().getSpareDiskBytes() > 0
+        && context.copies().hasRecoveryDiskSpace()
         && hasDirectoryMemory();
   }
 

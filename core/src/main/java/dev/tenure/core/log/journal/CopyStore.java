@@ -145,6 +145,11 @@ public final class CopyStore {
     return isDiskFailing() ? 0 : forecast.getSpareBytes();
   }
 
+  /** Whether a recovery may take more of the disk: three quarters of what a backlog leaves free. */
+  public boolean hasRecoveryDiskSpace() {
+    return !isDiskFailing() && disk.pollFreeBytes() > getReservedDiskBytes() / 4;
+  }
+
   public DiskForecast.Status getDiskStatus() {
     return forecast.getStatus();
   }
@@ -185,7 +190,11 @@ public final class CopyStore {
   }
 
   private void measureDisk() {
-    long reservedBytes = (long) RESERVED_FILE_COUNT * context.config().journalFileBytes();
-    forecast.addSample(context.getNowNanos(), Math.max(0, disk.pollFreeBytes() - reservedBytes));
+    forecast.addSample(
+        context.getNowNanos(), Math.max(0, disk.pollFreeBytes() - getReservedDiskBytes()));
+  }
+
+  private long getReservedDiskBytes() {
+    return (long) RESERVED_FILE_COUNT * context.config().journalFileBytes();
   }
 }
