@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WebSocketHandler implements ClientConnection.Protocol, WebSocketReader.Listener {
   private static final long PING_AFTER_MILLIS = 30_000;
+  private static final long BLOCKED_PING_INTERVAL_MILLIS = 5_000;
   private static final long IDLE_TIMEOUT_MILLIS = 120_000;
   private static final long CLOSE_TIMEOUT_MILLIS = 2_000;
 
@@ -57,6 +58,7 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
   private boolean hasForwardedCall;
   private boolean hasFailed;
   private boolean hasPinged;
+  private long blockedMillis;
   private boolean hasCloseFrame;
   private long helloWaitMillis;
   private long closingMillis;
@@ -343,7 +345,13 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
     } else if (isAwaitingAccessRule() || bridge.isSessionWindowFull()) {
       reportLiveness();
     }
-    if (idleMillis > PING_AFTER_MILLIS && !hasPinged && !writer.isClosing()) {
+    // The idle time stands still while the input is not read, but that of a proxy does not.
+    blockedMillis = isBlocked() ? blockedMillis + elapsedMillis : 0;
+    boolean isPingDue =
+        blockedMillis > BLOCKED_PING_INTERVAL_MILLIS
+            || (idleMillis > PING_AFTER_MILLIS && !hasPinged);
+    if (isPingDue && !writer.isClosing()) {
+      blockedMillis = 0;
       writer.sendPing();
     }
     hasPinged = idleMillis > PING_AFTER_MILLIS;

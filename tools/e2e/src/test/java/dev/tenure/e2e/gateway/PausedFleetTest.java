@@ -28,7 +28,10 @@ final class PausedFleetTest {
     try (LocalCluster cluster = LocalCluster.start(options);
         RawConnection framed =
             RawConnection.openSession(cluster.getNodes().getFirst(), TARGET, "");
-        RawConnection plain = RawConnection.openWebSocket(cluster.getNodes().getLast(), TARGET)) {
+        RawConnection plain = RawConnection.openWebSocket(cluster.getNodes().getLast(), TARGET);
+        RawConnection blocked = RawConnection.openWebSocket(cluster.getNodes().getLast(), TARGET)) {
+      blocked.writeMessage(BINARY, new byte[1]);
+      blocked.readMessage();
       plain.writeMessage(BINARY, new byte[1]);
       plain.readMessage();
       framed.readFrame(ServerFrame.Welcome.class);
@@ -41,11 +44,15 @@ final class PausedFleetTest {
           Duration.ofSeconds(60),
           () -> cluster.getNodes().stream().allMatch(node -> node.sumMetric("tenure_paused") == 1));
       plain.writeMessage(BINARY, new byte[2]);
+      for (int count = 0; count < 400; count++) {
+        blocked.writeMessage(BINARY, new byte[1]);
+      }
       for (long number = 2; number <= 4; number++) {
         framed.writeFrames(new ClientFrame.Send(number, 0, new byte[3 << 20]));
       }
       // The node has stopped reading from this socket, and shows that it is alive.
       assertThat(framed.readFrame(ServerFrame.Pong.class).id()).isZero();
+      assertThat(blocked.readMessage().firstByte()).isEqualTo(RawConnection.PING);
       cluster.getEmulator().clearFaults();
 
       assertThat(plain.readMessage().payload()).hasSize(2);
