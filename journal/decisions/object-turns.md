@@ -18,6 +18,8 @@ A handler is one transaction, costs about a microsecond, and is foreign code: it
 | Snapshot the state before each turn | Constant time, but each turn then copies a path in two trees, and most turns hold one write |
 | Drop the turn, and rebuild the state from the history | Nothing on the write path; one restore when it happens |
 
+The rebuild [needed the bucket](../bugs/abandoned-turn-needed-the-bucket.md), and the second option has since replaced it.
+
 The turn's items run again, and the call that hung fails without running. A Send thereby gets a logged Reject, so its client does not resend it and take another thread. A stack overflow inside the tree takes the same path, because the undo log cannot be trusted then. `RunawayHandlerTest` shows both in a real node.
 
 **Quarantine.** Counting takeovers alone would punish every object of a node that is killed a few times. A marker per turn would too: a busy object is inside a turn much of the time. The marker therefore holds a fingerprint of each request, and counts attempts per fingerprint. It is written only after two takeovers in five minutes: for 3 s then, because two unrelated failures also lead there, and for a minute after any further one. A request that returns later than 3 s after the second takeover costs one more crash. The price is that a poisoned request crashes five nodes before it stops; in `LifecycleTest` the object that shares those nodes stays available.

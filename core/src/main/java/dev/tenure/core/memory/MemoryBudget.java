@@ -4,6 +4,7 @@ import dev.tenure.core.memory.WaiterQueues.Waiter;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.util.LinkedHashMap;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -324,6 +325,33 @@ public final class MemoryBudget {
         .mapToLong(waiter -> waiter.getMissingBytes(current))
         .reduce(
             Math.max(0, stateBytes - current.getAttainableBytes(MemoryPurpose.STATE)), Math::max);
+  }
+
+  /**
+   * Returns how many bytes of states the shards have to evict for the loads among the first {@code
+   * waitCount} waits, if other work keeps its memory, as a log's backlog does.
+   *
+   * @param isOutage whether the loads in progress keep theirs too
+   */
+  public long getOverdueLoadBytes(long waitCount, boolean isOutage) {
+    MemoryLedger current = getLedger();
+    LongSummaryStatistics loads =
+        waiters
+            .streamWaiters()
+            .filter(waiter -> waiter.purpose() == MemoryPurpose.LOAD && waiter.number() < waitCount)
+            .mapToLong(Waiter::byteCount)
+            .summaryStatistics();
+    if (loads.getCount() == 0) {
+      return 0;
+    }
+    long requiredBytes = Math.max(loads.getMax(), Math.min(loads.getSum(), limitBytes / 10));
+    long transientBytes = isOutage ? 0 : current.getUsedBytes(MemoryPurpose.LOAD);
+    return requiredBytes + headroomBytes - current.getCommonBytes() - transientBytes;
+  }
+
+  /** Returns how many waits have started. */
+  public long getWaitTotal() {
+    return waiters.getWaitTotal();
   }
 
   public void requestEviction(long byteCount) {

@@ -81,12 +81,15 @@ final class MemoryLedger {
     return limitBytes - usedTotal - getUnusedGuarantee(MemoryPool.REPLICATION);
   }
 
+  /** Returns what no pool uses or is guaranteed. What could not be refused makes it negative. */
+  long getCommonBytes() {
+    return limitBytes - usedTotal - unusedGuaranteeTotal;
+  }
+
   /** Returns how much more {@code pool} may reserve now. */
   long getAvailableBytes(MemoryPool pool, boolean mayUseCommon) {
-    // No pool uses this part or is guaranteed it. What could not be refused makes it negative.
-    long commonBytes = limitBytes - usedTotal - unusedGuaranteeTotal;
     return Math.min(
-        getUnusedGuarantee(pool) + (mayUseCommon ? Math.max(0, commonBytes) : 0),
+        getUnusedGuarantee(pool) + (mayUseCommon ? Math.max(0, getCommonBytes()) : 0),
         getCapacityBytes(pool) - getUsedBytes(pool));
   }
 

@@ -17,6 +17,7 @@ import dev.tenure.simulation.fleet.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -92,6 +93,26 @@ class BatchTimeoutTest {
 
     assertThat(answers).allMatch(answer -> answer.body().startsWith("handler_timeout"));
     assertThat(calls).containsExactly("continuation");
+  }
+
+  @Test
+  void continuesWithoutTheBucketAfterAnAbandonedTurn() {
+    for (int count = 0; count < 12; count++) {
+      assertThat(fleet.post(FIRST, "fill large 900000").status()).isEqualTo(200);
+    }
+    fleet.post(FIRST, "remove large;put kept 1;alarm b 20");
+    fleet.runFor(Duration.ofSeconds(19));
+    owner.getLoop().setSlowTurnRate(1);
+    fleet.get(FIRST, "get");
+    owner.getLoop().setSlowTurnRate(0);
+    fleet.setUnavailablePrefix("");
+    fleet.runFor(Duration.ofSeconds(10));
+    assertThat(fleet.getEventCount("turn_abandoned")).isPositive();
+
+    var answers = fleet.submit(FIRST, "POST", "require kept;put a 1", null, null);
+    fleet.runFor(Duration.ofSeconds(3));
+
+    assertThat(answers).extracting(ObjectFleet.Answer::status).containsExactly(200);
   }
 
   @ParameterizedTest

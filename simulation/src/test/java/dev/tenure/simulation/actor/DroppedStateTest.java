@@ -69,12 +69,14 @@ class DroppedStateTest {
 
   @Test
   void freesTheStateOfAnAbandonedTurn() {
+    // The replacement shares the pages that the turn has not changed, until its next write.
     for (int count = 0; count < 100 && fleet.getEventCount("turn_abandoned") == 0; count++) {
       owner.getLoop().setSlowTurnRate(1);
       fleet.get(FIRST, "get");
     }
     owner.getLoop().setSlowTurnRate(0);
     assertThat(fleet.getEventCount("turn_abandoned")).isPositive();
+    fleet.post(FIRST, "put a 2");
 
     assertStateIsCollected();
     assertThat(actor.isStopping()).isFalse();

@@ -182,7 +182,8 @@ final class ObjectFleet {
 
   SimulatedNode findOwner(ObjectId objectId) {
     if (findResidentOwner(objectId).isEmpty()) {
-      get(objectId, "get");
+      Answer answer = get(objectId, "get");
+      assertThat(findResidentOwner(objectId)).as("the owner after %s", answer).isPresent();
     }
     return findResidentOwner(objectId).orElseThrow();
   }

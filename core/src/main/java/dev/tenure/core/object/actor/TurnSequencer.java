@@ -1,12 +1,16 @@
 package dev.tenure.core.object.actor;
 
+import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.object.model.CrashMarker;
 import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.object.ownership.OwnedObject;
 import dev.tenure.core.object.turn.AlarmWork;
+import dev.tenure.core.object.turn.CallHandler;
 import dev.tenure.core.object.turn.DeactivationTurn;
 import dev.tenure.core.object.turn.Effect;
+import dev.tenure.core.object.turn.Exchange;
 import dev.tenure.core.object.turn.HandlerContext;
+import dev.tenure.core.object.turn.HttpWork;
 import dev.tenure.core.object.turn.MemoryWait;
 import dev.tenure.core.object.turn.ObjectRuntime;
 import dev.tenure.core.object.turn.ObjectTurn;
@@ -14,12 +18,14 @@ import dev.tenure.core.object.turn.Refusal;
 import dev.tenure.core.object.turn.ScriptObject;
 import dev.tenure.core.object.turn.TurnOutput;
 import dev.tenure.core.object.turn.Work;
+import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.session.Session;
-import dev.tenure.core.storage.history.HistoryPoint;
-import dev.tenure.core.storage.history.HistoryResult;
-import dev.tenure.core.storage.history.RestoredState;
+import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.StateSnapshot;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import dev.tenure.wire.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,8 +57,7 @@ final class TurnSequencer implements ObjectTurn.Listener {
   /** With this many handlers that have not returned, the object runs no further one. */
   private static final int MAX_ABANDONED_COUNT = 2;
 
-  /** The history can rebuild a state of this part of the budget however full the node is. */
-  private static final int REBUILD_BUDGET_DIVISOR = 32;
+  private static final long LOAD_CHECK_NANOS = Duration.ofSeconds(1).toNanos();
 
   private enum Phase {
     IDLE,
@@ -60,8 +65,6 @@ final class TurnSequencer implements ObjectTurn.Listener {
     RUNNING,
     /** An item waits for memory, and the later items for it. */
     WAITING_FOR_MEMORY,
-    /** The state of an abandoned turn is being replaced from the history. */
-    REBUILDING,
     HIBERNATING,
     /** The state of a hibernating object is being loaded. */
     LOADING
@@ -79,9 +82,10 @@ final class TurnSequencer implements ObjectTurn.Listener {
   private @Nullable ObjectRuntime runtime;
   private @Nullable ObjectTurn turn;
 
-  /** The state before {@link #turn}, if it is so large that a second copy may not fit. */
+  /** The state before {@link #turn}, which replaces that of an abandoned turn. */
   private @Nullable StateSnapshot turnStartSnapshot;
 
+  private Cancellable loadCheck = Cancellable.NONE;
   private @Nullable CrashGuard crashGuard;
   private @Nullable List<Runnable> betweenTurns;
   private boolean isRequested;
@@ -155,10 +159,7 @@ final class TurnSequencer implements ObjectTurn.Listener {
     current.getMemory().setOverMemoryLimit(actor.getOwned().isMemoryExhausted());
     boolean isSlow = detachedTurnsLeft > 0;
 
-    long maxRebuildBytes = actor.getMemory().getBudget().getLimitBytes() / REBUILD_BUDGET_DIVISOR;
-    if (current.getState().getHeapBytes() > maxRebuildBytes) {
-      turnStartSnapshot = current.getState().snapshot();
-    }
+    turnStartSnapshot = current.getState().snapshot();
     phase = Phase.RUNNING;
     long inputBytes =
         script == null
@@ -266,8 +267,8 @@ final class TurnSequencer implements ObjectTurn.Listener {
   }
 
   /**
-   * The items run again on the state before the turn, from its snapshot or from the history, and
-   * there the faulty call fails without running.
+   * The items run again on the state before the turn, and there the faulty call fails without
+   * running.
    */
   @Override
   public void handleAbandoned(ObjectTurn abandoned, Refusal refusal, Work[] repetition) {
@@ -287,14 +288,10 @@ final class TurnSequencer implements ObjectTurn.Listener {
     runtime = null;
     turn = null;
     detachedTurnsLeft = FAST_TURNS_TO_RETURN;
-    phase = Phase.REBUILDING;
-    StateSnapshot snapshot = turnStartSnapshot;
+    actor.getOwned().replaceState(new ObjectState(Objects.requireNonNull(turnStartSnapshot)));
     turnStartSnapshot = null;
-    if (snapshot == null) {
-      rebuildState();
-    } else {
-      resumeWithState(new ObjectState(snapshot));
-    }
+    phase = Phase.IDLE;
+    resume();
   }
 
   @Override
@@ -313,7 +310,7 @@ final class TurnSequencer implements ObjectTurn.Listener {
   }
 
   void runBetweenTurns(Runnable task) {
-    if (phase != Phase.RUNNING && phase != Phase.REBUILDING) {
+    if (phase != Phase.RUNNING) {
       task.run();
       return;
     }
@@ -422,7 +419,7 @@ final class TurnSequencer implements ObjectTurn.Listener {
       return turn.describeProgress();
     } else if (!host.isActive()) {
       return "paused";
-    } else if (phase == Phase.LOADING || phase == Phase.REBUILDING) {
+    } else if (phase == Phase.LOADING) {
       return "loading its state";
     } else if (phase == Phase.WAITING_FOR_MEMORY) {
       return "waiting for memory";
@@ -455,43 +452,54 @@ final class TurnSequencer implements ObjectTurn.Listener {
 
   private void loadState() {
     phase = Phase.LOADING;
+    scheduleLoadCheck(0);
     actor
         .getOwned()
         .loadState(
             () -> {
+              loadCheck.cancel();
               phase = Phase.IDLE;
               actor.handleStateLoaded();
               requestTurn();
             });
   }
 
-  private void rebuildState() {
-    OwnedObject owned = actor.getOwned();
-    owned.readState(
-        new HistoryPoint.AtPosition(owned.getLastPosition()),
-        result -> {
-          if (result instanceof HistoryResult.Success<RestoredState>(RestoredState restored)) {
-            restored.reservation().release();
-          }
-          if (isAborted) {
-            return;
-          }
-          switch (result) {
-            case HistoryResult.Success<RestoredState>(RestoredState restored) ->
-                resumeWithState(restored.state());
-            case HistoryResult.Failure<RestoredState> failure -> {
-              LOGGER.error("cannot rebuild {}: {}", owned.getId(), failure.message());
-              host.getScheduler()
-                  .schedule(host.getConfig().handlerTimeout().toNanos(), this::rebuildState);
-            }
-          }
-        });
+  /** Requests are not left to their deadline, after which their outcome would be unknown. */
+  private void scheduleLoadCheck(long waitedNanos) {
+    loadCheck =
+        host.getScheduler()
+            .schedule(
+                LOAD_CHECK_NANOS,
+                () -> {
+                  OwnedObject owned = actor.getOwned();
+                  if (actor.isStopping()) {
+                    return;
+                  }
+                  scheduleLoadCheck(waitedNanos + LOAD_CHECK_NANOS);
+                  if (owned.getLog().isBucketFailing()
+                      && (!owned.hasImage() || waitedNanos >= MemoryAccount.WAIT_TIMEOUT_NANOS)) {
+                    refuseQueuedRequests();
+                  }
+                });
   }
 
-  private void resumeWithState(ObjectState state) {
-    actor.getOwned().replaceState(state);
-    phase = Phase.IDLE;
-    resume();
+  /** None of them has started, because an object with an open request does not hibernate. */
+  private void refuseQueuedRequests() {
+    HostError error =
+        HostError.of(
+                ErrorCode.UNAVAILABLE,
+                "object %s cannot be loaded until the bucket works again"
+                    .formatted(actor.getOwned().getId()))
+            .withOutcome(Outcome.REFUSED);
+    var refused = new ArrayList<Exchange>();
+    for (Work work : mailbox.take(Integer.MAX_VALUE, Long.MAX_VALUE)) {
+      switch (work) {
+        case HttpWork request -> refused.add(request.exchange());
+        case CallHandler call -> refused.add(call.exchange());
+        default -> mailbox.add(work);
+      }
+    }
+    refused.forEach(exchange -> exchange.finish(new InvocationResult.Failed(error, null)));
   }
 
   private void resume() {

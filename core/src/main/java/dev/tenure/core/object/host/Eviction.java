@@ -15,7 +15,8 @@ import java.util.stream.Stream;
 /**
  * One pass that frees memory, longest idle object first. An object with connections keeps its
  * claim. So does one with undelivered messages, whose target may not fit beside its state, and an
- * idle one within the bound on kept claims. Those are released last, because each frees little.
+ * idle one within the bound on kept claims. Those are released last, because each frees little. In
+ * a bucket outage no release or checkpoint ends, so only an image frees memory.
  *
  * <p>Thread: the shard.
  */
@@ -32,6 +33,7 @@ final class Eviction<R extends ResidentObject> {
   private final PriorityQueue<Candidate<R>> candidates =
       new PriorityQueue<>(Comparator.comparingLong(candidate -> -candidate.idleNanos()));
   private final Predicate<ClaimedObject<R>> keepClaim;
+  private final boolean isOutage;
   private double excessBytes;
 
   /** {@code keepClaim} tries to drop only the state of an object without connections. */
@@ -43,6 +45,7 @@ final class Eviction<R extends ResidentObject> {
     this.keepClaim = keepClaim;
     this.ownership = ownership;
     this.mover = mover;
+    this.isOutage = ownership.getLog().isBucketFailing();
     this.excessBytes = excessBytes;
   }
 
@@ -65,7 +68,7 @@ final class Eviction<R extends ResidentObject> {
 
   private void addCandidate(ClaimedObject<R> object) {
     if (!object.isRunning()) {
-      excessBytes -= object.getMemoryBytes();
+      excessBytes -= isOutage ? 0 : object.getMemoryBytes();
     } else if (isIdle(object)) {
       long idleNanos =
           object.isHibernatingWithoutConnections() ? 0 : object.getResident().getStateIdleNanos();
@@ -78,13 +81,20 @@ final class Eviction<R extends ResidentObject> {
       return;
     }
     long byteCount = object.getMemoryBytes();
-    if (object.getResident().getConnectionCount() == 0 && !keepsSender(object.getResident())) {
+    if (isOutage) {
+      long freedBytes = object.getUnsharedStateBytes();
+      if (freedBytes > 0 && object.tryStartHibernation(object::requestCheckpoint)) {
+        excessBytes -= freedBytes;
+      }
+    } else if (object.getResident().getConnectionCount() == 0
+        && !keepsSender(object.getResident())) {
       if (!keepClaim.test(object)) {
         object.requestRelease(_ -> isIdle(object));
       }
       excessBytes -= byteCount;
-    } else if (object.tryHibernate()) {
-      object.requestCheckpoint();
+    } else if (object.canKeepImage()
+        ? object.tryStartHibernation(object::requestCheckpoint)
+        : object.tryDropState(object::requestCheckpoint)) {
       excessBytes -= byteCount;
     }
   }

@@ -46,6 +46,9 @@ final class Maintenance<R extends ResidentObject> {
 
   private long targetBytes;
 
+  /** The number of waits for memory that had started at the end of the previous pass. */
+  private long previousWaitTotal;
+
   Maintenance(Ownership<R> ownership, ObjectMover<R> mover) {
     this.mover = mover;
     this.ownership = ownership;
@@ -81,10 +84,11 @@ final class Maintenance<R extends ResidentObject> {
     } else if (isCheckpointDue(object) || (isIdle && object.getBufferedBytes() > 0)) {
       // A checkpoint can store a snapshot only while the state is in memory.
       object.requestCheckpoint();
-    } else if (isIdle && object.tryHibernate()) {
+    } else if (isIdle && !object.isWritingImage() && object.tryStartHibernation(() -> {})) {
       keptClaimCount++;
     }
-    visitedClaimCount += object.isHibernatingWithoutConnections() ? 1 : 0;
+    boolean isKept = object.isWritingImage() || object.isHibernating();
+    visitedClaimCount += isKept && object.getResident().getConnectionCount() == 0 ? 1 : 0;
   }
 
   /**
@@ -97,17 +101,25 @@ final class Maintenance<R extends ResidentObject> {
     return keptNanos > 0
         && object.getResident().getIdleNanos() < claimNanos - getKeyFraction(object) * keptNanos / 4
         && object.getLastPosition().sequence() > 0
-        && (object.isHibernating() || keptClaimCount < maxKeptClaimCount);
+        && object.canKeepImage()
+        && (object.isHibernating()
+            || object.isWritingImage()
+            || keptClaimCount < maxKeptClaimCount);
   }
 
   /** Replaces the state with an image. The records leave memory with the checkpoint. */
   private boolean tryKeepClaim(ClaimedObject<R> object) {
-    if (!mayKeepClaim(object) || object.isSnapshotDue() || !object.tryHibernate()) {
+    if (object.isWritingImage()) {
+      return true;
+    }
+    if (!mayKeepClaim(object)
+        || object.isSnapshotDue()
+        || host.images().isBacklogged()
+        || !object.tryStartHibernation(object::requestCheckpoint)) {
       return false;
     }
     keptClaimCount++;
     visitedClaimCount++;
-    object.requestCheckpoint();
     return true;
   }
 
@@ -117,7 +129,11 @@ final class Maintenance<R extends ResidentObject> {
     double allowedBytes = limitBytes - requestedBytes;
     MemoryBudget budget = host.node().memory().getBudget();
     long usedBytes = ownership.getMemoryBytes();
-    double excessBytes = budget.getEvictionBytes();
+    boolean isOutage = ownership.getLog().isBucketFailing();
+    double excessBytes =
+        Math.max(
+            budget.getEvictionBytes(), budget.getOverdueLoadBytes(previousWaitTotal, isOutage));
+    previousWaitTotal = budget.getWaitTotal();
     if (requestedBytes <= budget.getMaxStateBytes()) {
       excessBytes =
           Math.max(

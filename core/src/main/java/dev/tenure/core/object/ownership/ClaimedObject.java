@@ -55,6 +55,7 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
   private static final Logger LOGGER = LoggerFactory.getLogger(ClaimedObject.class);
 
   private static final long SNAPSHOT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long RELOAD_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** How a claim ended. The last head is empty if the outcome of its CAS is unknown. */
   public record Ending(Optional<StoredHead> lastHead) {}
@@ -81,6 +82,7 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
   private final Pending<Ending> ending = new Pending<>();
   private final LoadMeter loadMeter;
   private final ObjectMemory memory;
+  private final HibernationImage image;
   private final List<Long> commandDeadlines = new ArrayList<>();
   private @Nullable R resident;
   private @Nullable LossReporter lossReporter;
@@ -121,6 +123,7 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
     this.reader = new OwnerHistoryReader(ownership, checkpointer, updates, retention);
     this.loadMeter = new LoadMeter(host.scheduler().getMonotonicNanos());
     this.memory = new ObjectMemory(host.node().memory(), ownership.getMemoryTotals());
+    this.image = new HibernationImage(host, key);
     this.state = state;
     this.stateBytes = state.getByteSize();
     this.lastRecordMillis = state.getTimeMillis();
@@ -556,8 +559,49 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
         });
   }
 
-  /** Drops the state and keeps the claim and the connections, if the object is idle. */
-  public boolean tryHibernate() {
+  /**
+   * Starts to replace the state with an image, and keeps the claim and the connections. The state
+   * stays if the object is used before the image is stored.
+   *
+   * @return false if the object is busy, or if no image can be stored
+   */
+  public boolean tryStartHibernation(Runnable onHibernated) {
+    long idleNanos = getResident().getStateIdleNanos();
+    if (state == null || idleNanos == 0 || !checkpointer.isCommitted() || !canKeepImage()) {
+      return false;
+    }
+    if (!image.isWriting()) {
+      long startNanos = host.scheduler().getMonotonicNanos();
+      Position position = getLastPosition();
+      image.storeState(
+          getHistory(),
+          state.snapshot(),
+          () -> isRunning && state != null,
+          () ->
+              position.equals(getLastPosition())
+                  && getResident().getStateIdleNanos()
+                      > host.scheduler().getMonotonicNanos() - startNanos
+                  && tryDropState(onHibernated));
+    }
+    return true;
+  }
+
+  /** Whether the object has an image for its hibernation, or can expect one. */
+  public boolean canKeepImage() {
+    return state == null ? image.isStored() : image.canStore(stateBytes);
+  }
+
+  public boolean isWritingImage() {
+    return image.isWriting();
+  }
+
+  @Override
+  public boolean hasImage() {
+    return image.isStored();
+  }
+
+  /** Hibernates at once if the object is idle. Without an image, the reload needs the bucket. */
+  public boolean tryDropState(Runnable onHibernated) {
     ObjectState dropped = state;
     if (dropped == null || !checkpointer.isCommitted() || !getResident().tryHibernate()) {
       return false;
@@ -566,9 +610,14 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
     lastMarks = new LastMarks(dropped);
     stateBytes = 0;
     memory.dropState();
-    host.images().writeImage(getHistory(), dropped.snapshot());
     host.recordEvent("object_hibernated");
+    onHibernated.run();
     return true;
+  }
+
+  /** Returns what a hibernation frees while no checkpoint can end. */
+  public long getUnsharedStateBytes() {
+    return memory.getUnsharedStateBytes();
   }
 
   /** Captures the state between turns; empty if the object hibernates, stops or is blocked. */
@@ -745,8 +794,20 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
             case Success<ObjectState>(ObjectState loaded) -> {
               memory.adoptState(loadMemory.getReservation());
               replaceState(loaded);
+              image.unpin();
               onLoaded.run();
             }
+            // A release could not end, and no other node could claim the object.
+            case Failure<ObjectState> failure
+                when canRetryWithoutState(failure) && getLog().isBucketFailing() ->
+                host.scheduler()
+                    .schedule(
+                        RELOAD_RETRY_NANOS,
+                        () -> {
+                          if (isRunning) {
+                            reloadState(onLoaded, onFailure);
+                          }
+                        });
             case Failure<ObjectState> failure -> {
               LOGGER.error("cannot reload object {}: {}", key, failure.message());
               onFailure.accept(failure);
@@ -831,5 +892,6 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
   private void releaseState() {
     state = null;
     memory.release();
+    image.unpin();
   }
 }

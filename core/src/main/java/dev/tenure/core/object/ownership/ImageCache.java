@@ -46,7 +46,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Invariant (R13): an image is returned only if its position is in the given history. Every
  * failure is a cache miss. Images expire, which bounds how long a node that missed a deletion keeps
- * the data.
+ * the data. A pinned image is the only local copy of a claimed object's state, so only a full disk
+ * deletes it.
  *
  * <p>Thread: the event loop.
  */
@@ -60,19 +61,41 @@ public final class ImageCache {
   /** For the whole node. */
   private static final long WRITE_BYTES_PER_SECOND = 64 << 20;
 
+  /** A file takes whole blocks of the disk. */
+  private static final int BLOCK_BYTES = 4096;
+
+  /** The index takes about 400 bytes for each image, and so about an 80th of the budget. */
+  private static final int BUDGET_BYTES_PER_IMAGE = 32 << 10;
+
+  private static final int MIN_IMAGE_LIMIT = 1024;
+
+  /** The writes of all shards take this part of the budget even if it is exhausted. */
+  private static final int BUFFER_BUDGET_DIVISOR = 16;
+
+  private static final int MIN_BUFFER_BYTES = 1 << 20;
+
   private record Image(ImageId id, List<ImageFile> files) {
     long getByteCount() {
-      return files.stream().mapToLong(ImageFile::byteCount).sum();
+      return files.stream()
+          .mapToLong(file -> Math.ceilDiv(file.byteCount(), BLOCK_BYTES) * BLOCK_BYTES)
+          .sum();
     }
   }
+
+  /** {@code isRemoved} tells that the image is deleted once it is unpinned. */
+  private record Pin(Image image, long stateHeapBytes, boolean isRemoved) {}
 
   private final NodeContext node;
   private final TimedDisk disk;
   private final long capacityBytes;
   private final int partBytes;
+  private final long maxImageCount;
+  private final long assuredBufferBytes;
 
-  /** Oldest first. */
+  /** Those that are not pinned, oldest first. */
   private final LinkedHashMap<ObjectKey, Image> images = new LinkedHashMap<>();
+
+  private final Map<ObjectKey, Pin> pins = new HashMap<>();
 
   /**
    * The latest write of each object. One that is removed or replaced here ends without an image.
@@ -85,14 +108,18 @@ public final class ImageCache {
   private @Nullable Set<ObjectKey> changedKeys = new HashSet<>();
 
   private long storedBytes;
-
+  private long pinnedBytes;
+  private long queuedBytes;
   private long nextWriteNanos;
 
   ImageCache(NodeContext node, long capacityBytes, int partBytes) {
     this.node = node;
     this.disk = new TimedDisk(node.scheduler(), node.imageDisk());
     this.capacityBytes = capacityBytes;
-    this.partBytes = partBytes;
+    long budgetBytes = node.memory().getBudget().getLimitBytes() / node.getShardCount();
+    this.assuredBufferBytes = Math.max(MIN_BUFFER_BYTES, budgetBytes / BUFFER_BUDGET_DIVISOR);
+    this.partBytes = (int) Math.min(partBytes, assuredBufferBytes / ENCODING_COPY_COUNT / 2);
+    this.maxImageCount = Math.max(MIN_IMAGE_LIMIT, budgetBytes / BUDGET_BYTES_PER_IMAGE);
     this.nextWriteNanos = node.scheduler().getMonotonicNanos();
   }
 
@@ -133,6 +160,7 @@ public final class ImageCache {
         image -> {
           if (changedKeys == null || !changedKeys.contains(image.id.key())) {
             addImage(image);
+            evictExcess();
           } else if (!isCurrent(image)) {
             deleteFiles(image);
           }
@@ -142,7 +170,7 @@ public final class ImageCache {
 
   private boolean isCurrent(Image listed) {
     ImageWrite write = writes.get(listed.id.key());
-    Image stored = images.get(listed.id.key());
+    Image stored = findImage(listed.id.key());
     return (write != null && write.image.id.equals(listed.id))
         || (stored != null && stored.id.equals(listed.id));
   }
@@ -153,9 +181,22 @@ public final class ImageCache {
     }
   }
 
-  /** Reads the object's image if it saves reading a snapshot. The callback may run in the call. */
-  void readImage(History history, HistoryStore store, Consumer<Optional<StateSnapshot>> callback) {
-    Image image = images.get(history.objectKey());
+  private @Nullable Image findImage(ObjectKey objectKey) {
+    Pin pin = pins.get(objectKey);
+    return pin == null ? images.get(objectKey) : pin.image;
+  }
+
+  /**
+   * Reads the object's image if it saves reading a snapshot. Only a lack of memory is a failure.
+   * The callback may run in the call.
+   */
+  void readImage(
+      History history,
+      HistoryStore store,
+      Consumer<HistoryResult<Optional<StateSnapshot>>> onResult) {
+    Consumer<Optional<StateSnapshot>> callback =
+        state -> onResult.accept(new HistoryResult.Success<>(state));
+    Image image = findImage(history.objectKey());
     if (image == null || disk.isStalled() || !history.isUsefulBase(image.id.position())) {
       callback.accept(Optional.empty());
       return;
@@ -175,12 +216,12 @@ public final class ImageCache {
         result -> {
           if (result instanceof HistoryResult.Failure<?> failure
               && failure.cause() == HistoryResult.Cause.NO_MEMORY) {
-            callback.accept(Optional.empty());
+            onResult.accept(new HistoryResult.Failure<>(failure.cause(), failure.message()));
           } else if (result instanceof HistoryResult.Failure<?> failure) {
             LOGGER.warn("ignoring an unreadable image: {}", failure.message());
             node.events().recordEvent("image_unreadable");
-            if (images.remove(image.id.key(), image)) {
-              discardImage(image);
+            if (image.equals(findImage(image.id.key()))) {
+              discardImage(takeImage(image.id.key()));
             }
             callback.accept(Optional.empty());
           } else {
@@ -192,33 +233,86 @@ public final class ImageCache {
 
   /** Stores {@code state}, whose writes are all committed, unless the disk is behind. */
   void writeImage(History history, StateSnapshot state) {
-    Image existing = images.get(history.objectKey());
-    if (capacityBytes == 0
-        || disk.isStalled()
-        || state.getByteSize() > capacityBytes
-        || (existing != null && existing.id.position().equals(state.getPosition()))) {
+    if (!canStore(state.getByteSize()) || hasImage(history.objectKey(), state.getPosition())) {
       return;
     }
-    var write = new ImageWrite(history.objectKey(), state);
-    if (!write.reservation.tryGrowTo(
-        state.getHeapBytes() + ENCODING_COPY_COUNT * Math.min(state.getByteSize(), partBytes))) {
+    var write = new ImageWrite(history.objectKey(), state, () -> {});
+    if (write.reservation.tryGrowTo(state.getHeapBytes())) {
+      write.start(history, state);
+    }
+  }
+
+  /**
+   * Stores {@code state}, whose writes are all committed and whose memory the caller still counts.
+   * {@code onFinished} may call {@link #tryPinImage}, and may run in the call.
+   */
+  void prepareImage(History history, StateSnapshot state, Runnable onFinished) {
+    if (hasImage(history.objectKey(), state.getPosition())) {
+      onFinished.run();
+    } else {
+      new ImageWrite(history.objectKey(), state, onFinished).start(history, state);
+    }
+  }
+
+  /** Keeps the image of {@code position} until {@link #unpinImage}, if it exists and fits. */
+  boolean tryPinImage(ObjectKey objectKey, Position position, long stateHeapBytes) {
+    Image image = images.get(objectKey);
+    if (image == null
+        || !image.id.position().equals(position)
+        || pinnedBytes + image.getByteCount() > capacityBytes) {
+      return false;
+    }
+    images.remove(objectKey);
+    pins.put(objectKey, new Pin(image, stateHeapBytes, false));
+    pinnedBytes += image.getByteCount();
+    markChanged(objectKey);
+    return true;
+  }
+
+  void unpinImage(ObjectKey objectKey) {
+    Pin pin = pins.get(objectKey);
+    if (pin == null) {
       return;
     }
-    long storedSequence = history.manifest().getSnapshotSequence();
-    writes.put(history.objectKey(), write);
-    markChanged(history.objectKey());
-    node.scheduler()
-        .runInBackground(
-            () -> SnapshotEncoder.createFull(state, storedSequence, partBytes),
-            encoder -> writeQueue.submit(onEnded -> write.encodeNextPart(encoder, onEnded)));
+    takeImage(objectKey);
+    if (pin.isRemoved || isExpired(pin.image)) {
+      discardImage(pin.image);
+    } else {
+      images.put(objectKey, pin.image);
+    }
+  }
+
+  /** Returns the memory of the state in the pinned image, or 0 if there is none. */
+  long getPinnedHeapBytes(ObjectKey objectKey) {
+    Pin pin = pins.get(objectKey);
+    return pin == null ? 0 : pin.stateHeapBytes;
+  }
+
+  /** Whether the disk answers, and the pinned images leave room for {@code stateBytes}. */
+  boolean canStore(long stateBytes) {
+    return !disk.isStalled() && pinnedBytes + Math.max(BLOCK_BYTES, stateBytes) <= capacityBytes;
+  }
+
+  /** Whether a further image would wait for over two seconds. */
+  public boolean isBacklogged() {
+    return queuedBytes > 2 * WRITE_BYTES_PER_SECOND / node.getShardCount();
+  }
+
+  private boolean hasImage(ObjectKey objectKey, Position position) {
+    return position.equals(findImagePosition(objectKey));
   }
 
   @Nullable Position findImagePosition(ObjectKey objectKey) {
-    Image image = images.get(objectKey);
+    Image image = findImage(objectKey);
     return image == null ? null : image.id.position();
   }
 
+  /**
+   * A pinned image stays until it is unpinned. It has the current state, and the erasure may be
+   * that of an earlier object with this key.
+   */
   void removeImage(ObjectKey objectKey) {
+    pins.computeIfPresent(objectKey, (_, pin) -> new Pin(pin.image, pin.stateHeapBytes, true));
     markChanged(objectKey);
     ImageWrite write = writes.remove(objectKey);
     if (write != null) {
@@ -228,11 +322,18 @@ public final class ImageCache {
   }
 
   public void evictExpired() {
-    long oldestMillis = node.scheduler().getWallMillis() - MAX_AGE_MILLIS;
-    evictWhile(oldest -> oldest.id.createdMillis() < oldestMillis);
+    evictWhile(this::isExpired);
   }
 
+  private boolean isExpired(Image image) {
+    return image.id.createdMillis() < node.scheduler().getWallMillis() - MAX_AGE_MILLIS;
+  }
+
+  /** Frees the disk for the journal. */
   public void evictAll() {
+    pins.forEach((objectKey, pin) -> images.put(objectKey, pin.image));
+    pins.clear();
+    pinnedBytes = 0;
     evictWhile(_ -> true);
   }
 
@@ -270,8 +371,21 @@ public final class ImageCache {
       discardImage(images.remove(image.id.key()));
       images.put(image.id.key(), image);
       storedBytes += image.getByteCount();
-      evictWhile(_ -> storedBytes > capacityBytes);
     }
+  }
+
+  private void evictExcess() {
+    evictWhile(_ -> storedBytes > capacityBytes || images.size() > maxImageCount);
+  }
+
+  /** Removes an image from the index, whether or not it is pinned. */
+  private @Nullable Image takeImage(ObjectKey objectKey) {
+    Pin pin = pins.remove(objectKey);
+    if (pin == null) {
+      return images.remove(objectKey);
+    }
+    pinnedBytes -= pin.image.getByteCount();
+    return pin.image;
   }
 
   private void evictWhile(Predicate<Image> condition) {
@@ -304,15 +418,43 @@ public final class ImageCache {
     private final Image image;
     private final Reservation reservation =
         new Reservation(node.memory().getBudget(), MemoryPurpose.IMAGE);
+    private final Reservation buffers =
+        new Reservation(node.memory().getBudget(), MemoryPurpose.IMAGE);
+    private final long stateBytes;
+    private final Runnable onFinished;
 
-    ImageWrite(ObjectKey objectKey, StateSnapshot state) {
+    /** {@code onFinished} runs before a stored image can be evicted, and also after a failure. */
+    ImageWrite(ObjectKey objectKey, StateSnapshot state, Runnable onFinished) {
+      this.stateBytes = state.getByteSize();
+      this.onFinished = onFinished;
       long nowMillis = Math.max(0, node.scheduler().getWallMillis());
       image = new Image(new ImageId(objectKey, state.getPosition(), nowMillis), new ArrayList<>());
     }
 
-    void encodeNextPart(SnapshotEncoder encoder, Runnable onEnded) {
+    void start(History history, StateSnapshot state) {
+      long storedSequence = history.manifest().getSnapshotSequence();
+      writes.put(history.objectKey(), this);
+      queuedBytes += stateBytes;
+      markChanged(history.objectKey());
+      node.scheduler()
+          .runInBackground(
+              () -> SnapshotEncoder.createFull(state, storedSequence, partBytes),
+              encoder -> writeQueue.submit(onEnded -> encodeNextPart(encoder, onEnded)));
+    }
+
+    /** It does not wait, because the write may be what frees the memory. */
+    private boolean tryReserveBuffers(long byteCount) {
+      buffers.resizeTo(Math.min(byteCount, assuredBufferBytes));
+      return buffers.tryGrowTo(byteCount);
+    }
+
+    private void encodeNextPart(SnapshotEncoder encoder, Runnable onEnded) {
       int partIndex = image.files.size();
       if (partIndex == encoder.getPartCount() || isCancelled()) {
+        finish(onEnded);
+      } else if (!tryReserveBuffers(
+          (long) ENCODING_COPY_COUNT * encoder.estimatePartBytes(partIndex))) {
+        writes.remove(image.id.key());
         finish(onEnded);
       } else {
         node.scheduler()
@@ -363,11 +505,15 @@ public final class ImageCache {
 
     private void finish(Runnable onEnded) {
       reservation.release();
+      buffers.release();
+      queuedBytes -= stateBytes;
       if (writes.remove(image.id.key(), this)) {
         addImage(image);
       } else {
         deleteFiles(image);
       }
+      onFinished.run();
+      evictExcess();
       onEnded.run();
     }
   }

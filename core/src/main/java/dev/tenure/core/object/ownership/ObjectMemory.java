@@ -106,6 +106,11 @@ final class ObjectMemory {
     return isReleased ? 0 : stateBytes + otherBytes;
   }
 
+  /** Returns the part of the state that no checkpoint's snapshot may retain. */
+  long getUnsharedStateBytes() {
+    return Math.max(0, stateBytes - snapshotBytes);
+  }
+
   long getSupersededBytes() {
     return supersededBytes;
   }

@@ -61,6 +61,9 @@ public interface OwnedObject {
   /** Reloads the state after {@link ResidentObject#tryHibernate}. On failure it is aborted. */
   void loadState(Runnable onLoaded);
 
+  /** Whether {@link #loadState} has an image, and therefore does not need the bucket. */
+  boolean hasImage();
+
   /** Returns the position of the last write, or {@link Position#START} before the first. */
   Position getLastPosition();
 

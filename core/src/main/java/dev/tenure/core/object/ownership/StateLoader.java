@@ -78,13 +78,17 @@ final class StateLoader {
       LoadMemory memory,
       Consumer<HistoryResult<ObjectState>> callback) {
     SnapshotRef snapshot = history.manifest().snapshot();
-    long maxBytes = history.estimateRestoreBytes();
+    long pinnedBytes = images.getPinnedHeapBytes(history.objectKey());
+    long maxBytes =
+        Math.min(history.estimateRestoreBytes(), pinnedBytes > 0 ? pinnedBytes : Long.MAX_VALUE);
+    // Loads that wait for the bucket may hold all slots. The memory bounds those of pinned images.
+    TaskLimiter slots = pinnedBytes > 0 ? new TaskLimiter(1) : limiter;
     long knownBytes = getExceededBytes(history);
     memory.buildState(
         Math.max(Math.min(knownBytes, maxBytes), snapshot == null ? 0 : snapshot.byteCount()),
         maxBytes,
         (store, onResult) ->
-            limiter.submit(
+            slots.submit(
                 onEnded ->
                     load(
                         store,
@@ -126,13 +130,15 @@ final class StateLoader {
       images.readImage(
           history,
           store,
-          image -> {
-            if (image.isPresent()) {
-              reader.rollForward(history, image.get(), callback);
-            } else {
-              reader.readLatestState(history, callback);
-            }
-          });
+          HistoryResult.chain(
+              callback,
+              image -> {
+                if (image.isPresent()) {
+                  reader.rollForward(history, image.get(), callback);
+                } else {
+                  reader.readLatestState(history, callback);
+                }
+              }));
     }
   }
 }
