@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 
@@ -51,7 +52,7 @@ final class MissingDiskSearch implements Cancellable {
   private void watchProcesses(List<Peer> peers) {
     for (Peer watched : List.copyOf(watches.keySet())) {
       if (!peers.contains(watched)) {
-        watches.remove(watched).cancel();
+        Objects.requireNonNull(watches.remove(watched)).cancel();
       }
     }
     peers.forEach(peer -> watches.computeIfAbsent(peer, context.detector()::watch));
