@@ -5,4 +5,4 @@
 - **Cause.** Nothing recorded when a connection was opened.
 - **Fix.** Each has its activation's epoch and a number. The gateway keeps them after the saved state, where earlier releases ignore them.
 - **Cost.** Connections that an earlier release has saved come first, in the order of their resumption.
-- **Tests.** `ConnectionOrderTest`.
+- **Tests.** `ConnectionOrderTest`, `instance.test.ts`.

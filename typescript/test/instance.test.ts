@@ -7,8 +7,10 @@ import { inspect } from 'node:util';
 import { expect, test, vi } from 'vitest';
 import { runOutsideObject } from '../src/worker/input-gate.js';
 import { Channel, FrameBlob } from '../src/worker/channel.js';
+import { getConnections } from '../src/worker/modules/tenure-objects.js';
 import { Instance, type ObjectClass } from '../src/worker/objects/instance.js';
-import type { ActivateMessage } from '../src/worker/protocol.js';
+import type { DurableObjectState } from '../src/worker/objects/object-state.js';
+import type { ActivateMessage, WireSocket } from '../src/worker/protocol.js';
 
 vi.mock('node:timers', { spy: true });
 
@@ -51,6 +53,30 @@ test('starts no event while its window of commits is full', async () => {
   }
 
   expect(countEvents()).toBe(100);
+});
+
+test('lists the oldest connection first, in whatever order they have resumed', async () => {
+  let listedIds: number[] = [];
+  function listConnections(state: DurableObjectState) {
+    listedIds = getConnections(state).map(({ id }) => id);
+  }
+  const createSocket = (id: number, openOrder: [number, number]): WireSocket => ({
+    id,
+    openOrder,
+    isPlain: false,
+    principal: { name: 'ada', claims: {} },
+    path: '',
+    query: '',
+    tags: [],
+    attachment: [0, 0],
+  });
+
+  activateInstance(listConnections as unknown as ObjectClass, {
+    sockets: [createSocket(1, [8, 1]), createSocket(2, [7, 5]), createSocket(3, [7, 2])],
+  });
+  await runPendingTasks();
+
+  expect(listedIds).toEqual([3, 2, 1]);
 });
 
 test('ends if an alarm has not settled after 15 minutes', async () => {

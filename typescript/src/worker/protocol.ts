@@ -52,7 +52,8 @@ export interface WireSocket {
   query: string;
   tags: string[];
   attachment: Bytes;
-  /** Release 0.3.0 sends neither of these. */
+  /** Release 0.3.0 sends none of these. */
+  openOrder?: [epoch: number, number: number];
   prefixes?: string[];
   autoResponseMillis?: number;
 }

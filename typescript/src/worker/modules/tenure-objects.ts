@@ -1,7 +1,7 @@
 /** The module `tenure:objects`. Its documentation is in `types/tenure.d.ts`. */
 import { copyBytes } from '../conversions.js';
 import { normalizeKey } from '../limits.js';
-import { copyPayload, type Connection } from '../objects/connections.js';
+import { Connection, copyPayload } from '../objects/connections.js';
 import { DurableObjectState } from '../objects/object-state.js';
 import { appendBytes } from '../storage/key-value.js';
 import { DurableObjectId } from '../stubs/object-id.js';
@@ -18,9 +18,11 @@ export class TenureObject extends DurableObject<DurableObjectState> {}
 export function getConnections(state: DurableObjectState, tag?: string): Connection[] {
   const parts = DurableObjectState.getParts(state);
   parts.emitOperation(['listSockets', tag === undefined ? null : normalizeKey('the tag', tag)]);
-  return [...parts.connections.values()].filter(
-    (connection) => connection.isOpen && (tag === undefined || connection.tags.includes(tag)),
-  );
+  return [...parts.connections.values()]
+    .filter(
+      (connection) => connection.isOpen && (tag === undefined || connection.tags.includes(tag)),
+    )
+    .sort((left, right) => Connection.compareAges(left, right));
 }
 
 export function broadcast(

@@ -36,15 +36,22 @@ export class Connection {
   readonly path: string;
   readonly query: URLSearchParams;
   readonly #owner: ConnectionOwner;
+  readonly #openOrder: readonly [epoch: number, number: number];
   #state: ConnectionState;
 
   constructor(owner: ConnectionOwner, socket: WireSocket, attachment: Uint8Array) {
     this.#owner = owner;
+    this.#openOrder = socket.openOrder ?? [0, 0];
     this.id = socket.id;
     this.principal = socket.principal;
     this.path = socket.path;
     this.query = new URLSearchParams(socket.query);
     this.#state = { tags: socket.tags, prefixes: socket.prefixes ?? [], attachment, isOpen: true };
+  }
+
+  /** Sorts the oldest first, in whatever order the connections have resumed. */
+  static compareAges(left: Connection, right: Connection): number {
+    return left.#openOrder[0] - right.#openOrder[0] || left.#openOrder[1] - right.#openOrder[1];
   }
 
   static markClosed(connection: Connection): void {

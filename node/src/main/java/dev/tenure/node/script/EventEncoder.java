@@ -136,6 +136,9 @@ final class EventEncoder {
   private static void writeSocket(FrameWriter frame, ScriptEvent.Socket socket) {
     JsonGenerator json = frame.getJson().writeStartObject();
     json.writeNumberProperty("id", socket.id()).writeBooleanProperty("isPlain", socket.isPlain());
+    json.writeArrayPropertyStart("openOrder");
+    json.writeNumber(socket.openOrder().epoch()).writeNumber(socket.openOrder().number());
+    json.writeEndArray();
     json.writeStringProperty("path", socket.isPlain() ? "" : socket.request().path());
     json.writeStringProperty("query", socket.request().query());
     writePrincipal(json, socket.principal());

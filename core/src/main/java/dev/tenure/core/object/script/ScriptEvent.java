@@ -5,6 +5,7 @@ import dev.tenure.api.Principal;
 import dev.tenure.api.Request;
 import dev.tenure.api.Restore;
 import dev.tenure.core.session.ConnectionState;
+import dev.tenure.core.session.OpenOrder;
 import dev.tenure.core.session.Session;
 import dev.tenure.core.session.SessionEnd;
 import dev.tenure.core.session.endpoint.Invocation;
@@ -19,6 +20,7 @@ public sealed interface ScriptEvent {
    */
   record Socket(
       long id,
+      OpenOrder openOrder,
       boolean isPlain,
       Principal principal,
       Request request,
@@ -27,6 +29,7 @@ public sealed interface ScriptEvent {
     public static Socket of(Session session, ConnectionState state) {
       return new Socket(
           session.getConnectionId(),
+          session.getOpenOrder(),
           session.isPlain(),
           session.getPrincipal(),
           session.createRequest(),
@@ -35,7 +38,7 @@ public sealed interface ScriptEvent {
     }
 
     public Socket withAutoResponseMillis(long timeMillis) {
-      return new Socket(id, isPlain, principal, request, state, timeMillis);
+      return new Socket(id, openOrder, isPlain, principal, request, state, timeMillis);
     }
   }
 
