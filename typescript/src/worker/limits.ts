@@ -17,6 +17,8 @@ export const MAX_SUBSCRIPTION_COUNT = 64;
 export const MAX_OUTPUT_BYTES = 64 << 20;
 export const MAX_FRAME_BYTES = 96 << 20;
 
+export const MEMORY_LIMIT_MESSAGE = 'the state would need over half of --worker-memory';
+
 export function checkSize(subject: string, data: string | Uint8Array, maxBytes: number): void {
   // A UTF-16 code unit takes at most three bytes.
   if (data.length * 3 > maxBytes && Buffer.byteLength(data) > maxBytes) {

@@ -14,6 +14,7 @@ const COLLECTION_USAGE = 0.8;
 
 /** Shares of the configured limit. */
 const COLLECTION_INTERVAL_SHARE = 1 / 32;
+const DISCARDED_SHARE = 1 / 8;
 const SUSPICIOUS_SHARE = 1 / 2;
 const GUILTY_SHARE = 1 / 3;
 
@@ -32,6 +33,7 @@ type ResetReporter = (generation: number, message: string, isGuilty: boolean) =>
 const allocatedBytes = new Map<Suspect, number>();
 let taskStartBytes: number | undefined;
 let collectedBytes = 0;
+let discardedBytes = 0;
 let failedSuspectCount = 0;
 let isCheckScheduled = false;
 let collectGarbage: (() => void) | undefined;
@@ -62,6 +64,15 @@ export function recordTaskEnd(suspect: Suspect): void {
 
 export function forgetSuspect(suspect: Suspect): void {
   allocatedBytes.delete(suspect);
+}
+
+/** An idle worker would never collect a state that it has dropped, and the node's budget counts it. */
+export function recordDiscardedState(byteCount: number): void {
+  discardedBytes += byteCount;
+  if (discardedBytes > getMaxMemoryBytes() * DISCARDED_SHARE) {
+    discardedBytes = 0;
+    runOutsideObject(() => setImmediate(measureLiveBytes));
+  }
 }
 
 function measureUsedBytes(): number {

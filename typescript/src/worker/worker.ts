@@ -9,11 +9,13 @@ import type {
   ActivateMessage,
   BufferedRequest,
   BufferedResponse,
+  Bytes,
   Failure,
   HostMessage,
   ObjectAddress,
   StartMessage,
 } from './protocol.js';
+import { PAGE_KEY_PREFIX } from './sql/page-file.js';
 import { DurableObjectNamespace } from './stubs/namespace.js';
 import { setMemoryLimit, startWatchdog } from './watchdog.js';
 import { installGlobals } from './web/globals.js';
@@ -33,6 +35,23 @@ function createInvocationError({ code, message, isRetryable = false }: Failure):
     remote: code === 'handler_failed',
     retryable: isRetryable,
     overloaded: code === 'overloaded',
+  });
+}
+
+/** The pages, which are adjacent, share one copy, so that the system gets its memory back. */
+function copyEntries(entries: [string, Bytes][], blob: FrameBlob): [string, Uint8Array][] {
+  const isPage = ([key]: [string, Bytes]) => key.startsWith(PAGE_KEY_PREFIX);
+  const [start = 0] = entries.find(isPage)?.[1] ?? [];
+  const [lastOffset = 0, lastLength = 0] = entries.findLast(isPage)?.[1] ?? [];
+  const pages = blob.copyBytes([start, lastOffset + lastLength - start]);
+  return entries.map((entry) => {
+    const [key, [offset, length]] = entry;
+    return [
+      key,
+      isPage(entry)
+        ? pages.subarray(offset - start, offset - start + length)
+        : blob.copyBytes([offset, length]),
+    ];
   });
 }
 
@@ -126,7 +145,7 @@ class Worker {
         return;
       case 'load': {
         const entries = this.#loadedEntries.get(message.g) ?? [];
-        message.entries.forEach(([key, value]) => entries.push([key, blob.copyBytes(value)]));
+        copyEntries(message.entries, blob).forEach((entry) => entries.push(entry));
         this.#loadedEntries.set(message.g, entries);
         return;
       }

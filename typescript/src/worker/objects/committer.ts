@@ -3,11 +3,17 @@ import type { Channel } from '../channel.js';
 import { describeError } from '../conversions.js';
 import { InputGate, runOutsideObject, type GateOwner } from '../input-gate.js';
 import { MAX_ERROR_LENGTH } from '../limits.js';
-import { forgetSuspect, recordTaskEnd, recordTaskStart, type Suspect } from '../memory-guard.js';
+import {
+  forgetSuspect,
+  recordDiscardedState,
+  recordTaskEnd,
+  recordTaskStart,
+  type Suspect,
+} from '../memory-guard.js';
 import type { ActivateMessage, Commit, Failure, Result } from '../protocol.js';
 import type { Origin } from '../section.js';
 import { ObjectStore } from '../storage/object-store.js';
-import { recordRunningGeneration } from '../watchdog.js';
+import { getMaxMemoryBytes, recordRunningGeneration } from '../watchdog.js';
 import { CommitWindow } from './commit-window.js';
 import { LargeMessages } from './large-messages.js';
 
@@ -76,6 +82,8 @@ export class Committer implements GateOwner, Suspect {
       entries,
       activation.alarm,
       activation.maxStateBytes,
+      // The node loads no larger state.
+      getMaxMemoryBytes() / 2,
     );
   }
 
@@ -201,6 +209,7 @@ export class Committer implements GateOwner, Suspect {
     this.#closeReason = reason;
     this.gate.close();
     this.#onClose();
+    recordDiscardedState(this.store.memoryBytes);
     this.store.close();
     this.#largeMessages.close();
     forgetSuspect(this);

@@ -29,6 +29,7 @@ export class Connection {
   /** The application's, by SQL text, oldest first. */
   readonly #statements = new Map<string, Statement>();
   readonly #controlStatements = new Map<string, Statement>();
+  #maxPageCount = Infinity;
 
   constructor(file: PageFile) {
     this.pointer = openDatabase(file);
@@ -49,6 +50,14 @@ export class Connection {
   /** Reads the schema, so it fails if that is damaged. */
   applySettings(): void {
     SETTINGS.split(';').forEach((sql) => this.query(sql));
+  }
+
+  /** A file that is larger already keeps its size. */
+  limitPageCount(pageCount: number): void {
+    if (pageCount !== this.#maxPageCount) {
+      this.query(`PRAGMA max_page_count = ${Math.max(1, pageCount)}`);
+      this.#maxPageCount = pageCount;
+    }
   }
 
   findStatement(sql: string): Statement | undefined {

@@ -5,7 +5,7 @@ import { enableSecureDeletion } from './full-text.js';
 import { prepareWithLimitClause } from './limit-clause.js';
 import { isDamageError, openConnection } from './open-connection.js';
 import { PAGE_BYTES, type PageFile } from './page-file.js';
-import { functions, getEpoch, runInSqlite, SqlError } from './sqlite.js';
+import { capi, functions, getEpoch, runInSqlite, SqlError } from './sqlite.js';
 import { convertBinding, type Binding, type QueryResult } from './statement.js';
 
 /** The pragmas whose values last as long as a connection. */
@@ -25,6 +25,8 @@ export class TransactionLostError extends Error {}
  * ended is replaced by an equal one.
  */
 export class Database {
+  /** A statement that would extend the file beyond this fails. */
+  maxPageCount = Infinity;
   readonly #file: PageFile;
   #connection: Connection | undefined;
   /** The caller's savepoint depth for SQLite's transaction and for each of its savepoints. */
@@ -221,6 +223,7 @@ export class Database {
     depth: number,
     hasOtherWrites: boolean,
   ): QueryResult {
+    connection.limitPageCount(this.maxPageCount);
     let result: QueryResult | undefined;
     for (let text = sql; text !== '';) {
       // A pragma has its effect when it is prepared.
@@ -298,8 +301,10 @@ export class Database {
       if (error instanceof SqlError && connection.hasTransaction) {
         this.#recordWrites(connection, depth);
       } else if (error instanceof SqlError) {
-        // As after INSERT OR ROLLBACK, which also concerns the transaction's keys.
-        this.#writeDepth ??= depth;
+        if (SqlError.getCode(error) === capi.SQLITE_CONSTRAINT) {
+          // INSERT OR ROLLBACK also concerns the transaction's keys.
+          this.#writeDepth ??= depth;
+        }
         this.#forgetTransaction();
       }
       throw error;

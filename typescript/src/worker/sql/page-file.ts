@@ -14,6 +14,11 @@ const PAGE_WORDS = PAGE_BYTES / WORD_BYTES;
 const [CHANGE_COUNTER_OFFSET, APPLICATION_ID_OFFSET, FIELD_BYTES] = [24, 68, 4];
 const EMPTY_PAGE = Buffer.alloc(PAGE_BYTES);
 
+/** The allocator returns a freed block of this size to the system, and keeps a single page. */
+const SLAB_BYTES = 512 << 10;
+/** A smaller file would waste much of a slab. */
+const MIN_SLAB_FILE_BYTES = 8 * SLAB_BYTES;
+
 function viewField(page: Uint8Array, offset: number): Uint8Array {
   return page.subarray(offset, offset + FIELD_BYTES);
 }
@@ -43,6 +48,7 @@ export class PageFile {
   /** A page of zeros may be absent, except for the last, which determines the size. */
   readonly #pages: (Uint8Array | undefined)[] = [];
   readonly #emit: (operation: Operation) => void;
+  #freeSlabPart = new Uint8Array();
 
   constructor(emit: (operation: Operation) => void) {
     this.#emit = emit;
@@ -104,7 +110,7 @@ export class PageFile {
       return;
     }
     if (page === undefined) {
-      this.#pages[pageIndex] = new Uint8Array(source);
+      this.#pages[pageIndex] = this.#copyPage(source);
       this.#emit(['put', key, new Uint8Array(source)]);
       return;
     }
@@ -132,5 +138,15 @@ export class PageFile {
       this.#emit(['deleteRange', getPageKey(pageCount), getPageKey(this.#pages.length)]);
       this.#pages.length = pageCount;
     }
+  }
+
+  #copyPage(source: Uint8Array): Uint8Array {
+    if (this.byteCount < MIN_SLAB_FILE_BYTES) {
+      return new Uint8Array(source);
+    }
+    const slab = this.#freeSlabPart.length > 0 ? this.#freeSlabPart : new Uint8Array(SLAB_BYTES);
+    slab.set(source);
+    this.#freeSlabPart = slab.subarray(PAGE_BYTES);
+    return slab.subarray(0, PAGE_BYTES);
   }
 }

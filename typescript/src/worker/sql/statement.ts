@@ -1,4 +1,5 @@
 import { convertToString, viewBytes } from '../conversions.js';
+import { MEMORY_LIMIT_MESSAGE } from '../limits.js';
 import { AUTHORIZATION_RULES } from './authorizer.js';
 import { capi, functions, getHeap, readCString, SqlError, wasm } from './sqlite.js';
 
@@ -15,13 +16,17 @@ export interface QueryResult {
 
 const TRANSIENT_DESTRUCTOR = -1;
 const PRIMARY_CODE_MASK = 0xff;
+const EXPLANATIONS = new Map<number, string>([
+  [capi.SQLITE_AUTH, AUTHORIZATION_RULES],
+  [capi.SQLITE_FULL, MEMORY_LIMIT_MESSAGE],
+]);
 
 function createSqlError(database: number, code: number): SqlError {
   const primaryCode = code & PRIMARY_CODE_MASK;
   const codeName = capi.sqlite3_js_rc_str(primaryCode);
   const message = `${readCString(functions.sqlite3_errmsg(database))}: ${codeName}`;
-  const advice = code === capi.SQLITE_AUTH ? `; ${AUTHORIZATION_RULES}` : '';
-  return new SqlError(message + advice, primaryCode);
+  const explanation = EXPLANATIONS.get(code);
+  return new SqlError(explanation ? `${message}; ${explanation}` : message, primaryCode);
 }
 
 /** May run the application's `toString`, so it must not be called inside SQLite. */

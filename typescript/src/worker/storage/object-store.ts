@@ -4,6 +4,7 @@ import {
   MAX_PAYLOAD_BYTES,
   MAX_TRANSACTION_BYTES,
   MAX_VALUE_BYTES,
+  MEMORY_LIMIT_MESSAGE,
 } from '../limits.js';
 import type { Operation } from '../protocol.js';
 import { RefusedError } from '../refused-error.js';
@@ -20,6 +21,12 @@ const OPERATION_OVERHEAD_BYTES = 16;
 const OUTPUT_OVERHEAD_BYTES = 64;
 const EXEMPT_OUTPUT_OVERHEAD_BYTES = 65_536 * OUTPUT_OVERHEAD_BYTES;
 const STORED_PAGE_BYTES = getKeyBytes(`${PAGE_KEY_PREFIX}00000000`) + PAGE_BYTES;
+
+/** What the node estimates for an entry in a worker, besides its stored size. */
+const ENTRY_MEMORY_BYTES = 200;
+const PAGE_MEMORY_BYTES = STORED_PAGE_BYTES + ENTRY_MEMORY_BYTES;
+/** Covers the node's estimate for an instance, and lets the limit of the file change in steps. */
+const MEMORY_STEP_BYTES = 256 * PAGE_MEMORY_BYTES;
 
 /** Stored, because it must outlast a hibernation. It belongs to the sockets, and not to storage. */
 export const AUTO_RESPONSE_KEY = '\0autoResponse';
@@ -70,6 +77,7 @@ export class ObjectStore {
   #writeCount = 0;
   #outputSize = NO_OUTPUT;
   readonly #maxStateBytes: number;
+  readonly #maxMemoryBytes: number;
   /** Counted on demand. */
   #storedPageCount: number | undefined;
   /** Stays above zero if a stack overflow interrupts a write. */
@@ -81,9 +89,11 @@ export class ObjectStore {
     entries: [string, Uint8Array][],
     alarmMillis: number | undefined,
     maxStateBytes = Infinity,
+    maxMemoryBytes = Infinity,
   ) {
     this.#owner = owner;
     this.#maxStateBytes = maxStateBytes;
+    this.#maxMemoryBytes = maxMemoryBytes - MEMORY_STEP_BYTES;
     this.#alarmMillis = alarmMillis;
     for (const [key, value] of entries) {
       if (key.startsWith(PAGE_KEY_PREFIX)) {
@@ -92,6 +102,15 @@ export class ObjectStore {
         this.#entries.set(key, value);
       }
     }
+  }
+
+  /** At least what the node estimates for loading the committed state into a worker. */
+  get memoryBytes(): number {
+    return this.#entryMemoryBytes + (this.#file.byteCount / PAGE_BYTES) * PAGE_MEMORY_BYTES;
+  }
+
+  get #entryMemoryBytes(): number {
+    return this.#entries.byteCount + this.#entries.count * ENTRY_MEMORY_BYTES;
   }
 
   get hasSavepoint(): boolean {
@@ -208,7 +227,12 @@ export class ObjectStore {
     this.#owner.prepareAccess();
     try {
       const hasOtherWrites = this.#writeCount > 0;
-      return this.#getDatabase().execute(sql, bindings, this.#savepoints.length, hasOtherWrites);
+      const database = this.#getDatabase();
+      const stepCount = Math.floor(
+        (this.#maxMemoryBytes - this.#entryMemoryBytes) / MEMORY_STEP_BYTES,
+      );
+      database.maxPageCount = (stepCount * MEMORY_STEP_BYTES) / PAGE_MEMORY_BYTES;
+      return database.execute(sql, bindings, this.#savepoints.length, hasOtherWrites);
     } catch (error) {
       if (error instanceof TransactionLostError) {
         this.#owner.abort(error);
@@ -327,6 +351,9 @@ export class ObjectStore {
   close(): void {
     this.#isClosed = true;
     this.#closeDatabase();
+    // The application may still refer to its state.
+    this.#entries.clear();
+    this.#file.truncate(0);
   }
 
   #getDatabase(): Database {
@@ -343,6 +370,9 @@ export class ObjectStore {
 
   /** Counts the pages of earlier commits, so the node decides on those of this one. */
   #checkGrowth(addedBytes: number): void {
+    if (addedBytes > 0 && this.memoryBytes + addedBytes > this.#maxMemoryBytes) {
+      throw new RefusedError('limit_exceeded', MEMORY_LIMIT_MESSAGE);
+    }
     const roomBytes = this.#maxStateBytes - this.#entries.byteCount - addedBytes;
     if (
       addedBytes > 0 &&

@@ -38,6 +38,10 @@ export class SortedEntries {
     return this.#byteCount;
   }
 
+  get count(): number {
+    return this.#values.size;
+  }
+
   getValueLength(key: string): number | undefined {
     return this.#values.get(key)?.length;
   }
