@@ -8,7 +8,7 @@ An independent test corrupted 35 of 60 databases with a recursive handler.
 | What to discard | An instance for each database; the worker; the shared instance | The shared instance. An instance has at least 8 MiB, and a worker's end fails every running request. |
 | How to replace it | Instantiate again; restore the initial memory | Restore it. The package instantiates asynchronously, and `sql.exec` is synchronous. |
 | Other databases | Reset their objects; open them again | Open them again, with their pragmas and last rowid. Only one with uncommitted writes is reset. |
-| Limits | All of `workerd`'s; those that bound recursion | The latter: `LIKE` patterns, expression depth, compound selects, triggers. Its limits on lengths, columns and parameters would make stored rows unreadable and break working programs, for no safety. A stored schema beyond the new limits opens without them. |
+| Limits | All of `workerd`'s; those that bound recursion | The latter: `LIKE` patterns, expression depth and compound selects. The trigger depth of 10 was set at first, but triggers use no stack, and it made a stored chain of 15 cascading rows undeletable. Its limits on lengths, columns and parameters would make stored rows unreadable and break working programs, for no safety. A stored schema beyond the new limits opens without them, and its longest pattern stays allowed. |
 | Files that are damaged already | Wait for `SQLITE_CORRUPT`; `quick_check`; `integrity_check` | `integrity_check`. Of 7 files that the earlier worker damaged in one run, 4 had only a wrong index, which causes no error. It stops after 3 s, so that a large file does not trip the watchdog; damage beyond that point is missed. |
 | When to check | At each load; once | Once. The header's application id repeats the change counter, which an earlier worker increments alone, so a rollback of the bundle causes another check. |
 

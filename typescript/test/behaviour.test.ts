@@ -103,7 +103,7 @@ const SCENARIO_RESULTS: Record<string, unknown> = {
     containing('Expression tree is too large (maximum depth 100)'),
     containing('too many terms in compound SELECT'),
   ],
-  switchForeignKeys: [1, 1, 0, 1, 0, 1],
+  switchForeignKeys: [1, 1, 1, 1, 0, 1, 0, 1],
   quoteStrings: { value: 'text' },
   dropLargeTable: '[[1,"ok"]]',
   limitChangedRows: {
@@ -115,6 +115,7 @@ const SCENARIO_RESULTS: Record<string, unknown> = {
     ],
   },
   passTextHeaders: [...Array<string>(3).fill('Zoë 小林'), 'application/json', true],
+  inheritOptions: 404,
   omitEmptyBody: [204, 304],
   decodeStubResponse: Array(3).fill('content'),
   abortStubFetch: [containing('TimeoutError'), containing('AbortError')],

@@ -179,25 +179,18 @@ test('a database of an earlier release opens beyond the limits, and is checked u
   expect(earlier.reload().file.isChecked).toBe(true);
 });
 
-test.each([
-  ['new', () => new TestDatabase()],
-  [
-    'earlier',
-    () => new TestDatabase(createEarlierFile('CREATE VIRTUAL TABLE "a""b" USING fts5 (body)')),
-  ],
-])('deleting a row of a %s FTS5 table erases its words', (_age, createDatabase) => {
-  const search = createDatabase();
-  const create = 'CREATE VIRTUAL TABLE IF NOT EXISTS "a""b" USING fts5 (body)';
-  const insert = `INSERT INTO "a""b" VALUES ('agenda'), ('confidential')`;
-  search.query(`${create}; ${insert}`, 1);
-  search.database.rollBackSavepoint(1);
-  search.commit(`${create}; ${insert}`);
-  expect(search.copy.hasText('confidential')).toBe(true);
+test('the constraints of an earlier release still accept writes', () => {
+  const earlier = new TestDatabase(
+    createEarlierFile(`
+      CREATE TABLE colors (code CHECK (code GLOB '${'[0-9a-f]'.repeat(8)}'));
+      CREATE TABLE replies (id INTEGER PRIMARY KEY, parent REFERENCES replies ON DELETE CASCADE);
+      WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 30)
+      INSERT INTO replies SELECT i, nullif(i - 1, 0) FROM n`),
+  );
 
-  search.commit(`DELETE FROM "a""b" WHERE rowid = 2`);
+  earlier.commit("INSERT INTO colors VALUES ('00ff00ff'); DELETE FROM replies WHERE id = 1");
 
-  expect(search.copy.hasText('confidential')).toBe(false);
-  expect(search.reload().query(`SELECT * FROM "a""b" ('agenda')`)).toEqual(['agenda']);
+  expect(earlier.query('SELECT count(*) FROM replies')).toEqual([0]);
 });
 
 test.each(['DROP TABLE large', 'DELETE FROM large', 'DELETE FROM large WHERE rowid > 0'])(

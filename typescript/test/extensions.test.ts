@@ -124,6 +124,30 @@ test('fails a request whose write is refused, although it is not awaited', async
   expect((await fetchLedger('oversized/oversized')).status).toBe(500);
 });
 
+test('a purge erases the words of a deleted FTS5 row', async () => {
+  const runSql = async (text: string): Promise<unknown> =>
+    (await fetchLedger(`search/sql?text=${encodeURIComponent(text)}`)).json();
+  const hasWord = async () => {
+    const { entries } = JSON.parse(await cluster.runBucketCommand('export', 'ledger/search')) as {
+      entries: { base64?: string }[];
+    };
+    return entries.some(({ base64 = '' }) => Buffer.from(base64, 'base64').includes('secretive'));
+  };
+  await runSql(
+    "CREATE VIRTUAL TABLE f USING fts5 (body); INSERT INTO f VALUES ('a'), ('secretive')",
+  );
+  await runSql('DELETE FROM f WHERE rowid = 2');
+  await expect.poll(hasWord).toBe(true);
+
+  await cluster.runAdminCommand('purge', 'ledger/search', '--before', 'now');
+
+  expect(await hasWord()).toBe(false);
+  expect(await runSql("SELECT * FROM f ('a')")).toEqual([{ body: 'a' }]);
+  await expect(
+    cluster.runAdminCommand('purge', 'ledger/absent', '--before', 'now'),
+  ).rejects.toThrow();
+});
+
 test('maps stack traces to the sources, and lets a setting override a variable', async () => {
   const sourcePath = join(PROJECT_DIRECTORY, 'src/index.ts');
   const lineIndex = readFileSync(sourcePath, 'utf8')

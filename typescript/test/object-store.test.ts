@@ -1,4 +1,5 @@
 import { expect, onTestFinished, test, vi } from 'vitest';
+import { serveMergeStep } from '../src/worker/sql/full-text.js';
 import { ObjectStore } from '../src/worker/storage/object-store.js';
 import { SortedEntries } from '../src/worker/storage/sorted-entries.js';
 import { NodeCopy } from './node-copy.js';
@@ -54,3 +55,38 @@ test.each(['keys', 'rows'])(
     expect(owner.abort).not.toHaveBeenCalled();
   },
 );
+
+const DELETE_COMMAND = `INSERT INTO "a""b" ("a""b", rowid, body) VALUES ('delete', 1, 'confidential')`;
+const DELETE_STATEMENT = 'DELETE FROM "a""b" WHERE rowid = 1';
+
+test.each([
+  ['', DELETE_STATEMENT, 0],
+  ['', DELETE_STATEMENT, 30_000],
+  [", content = ''", DELETE_COMMAND, 0],
+  [', content = other', DELETE_COMMAND, 0],
+  [", content = '', contentless_delete = 1", DELETE_STATEMENT, 0],
+])('the steps of a merge erase deleted words of FTS5 (body%s)', (options, deletion, rowCount) => {
+  const store = new ObjectStore(owner, [], undefined);
+  onTestFinished(() => store.close());
+  const copy = new NodeCopy();
+  store.executeSql(
+    `CREATE TABLE other (body); CREATE VIRTUAL TABLE first USING fts5 (a, b);
+     CREATE VIRTUAL TABLE "a""b" USING fts5 (body${options});
+     INSERT INTO "a""b" (rowid, body) VALUES (1, 'confidential'), (2, 'agenda');
+     WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT ${rowCount})
+     INSERT INTO "a""b" (rowid, body) SELECT i + 2, 'b' || hex(randomblob(80)) FROM n;
+     ${deletion}`,
+    [],
+  );
+  copy.applyOperations(store.takeOperations());
+  expect(copy.hasText('onfidential')).toBe(true);
+
+  for (let [status, body]: [number, Uint8Array] = [202, new Uint8Array()]; status === 202;) {
+    ({ status, body } = serveMergeStep(store, { method: 'POST', url: '', headers: [], body }));
+    copy.applyOperations(store.takeOperations());
+  }
+
+  expect(copy.hasText('onfidential')).toBe(false);
+  expect(store.executeSql(`SELECT rowid FROM "a""b" ('agenda OR word')`, []).rows).toEqual([[2]]);
+  expect(store.executeSql('PRAGMA quick_check', []).rows).toEqual([['ok']]);
+});

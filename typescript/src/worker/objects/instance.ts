@@ -18,6 +18,7 @@ import type {
   WireSocket,
 } from '../protocol.js';
 import type { Origin, Section } from '../section.js';
+import { MERGE_METHOD, serveMergeStep } from '../sql/full-text.js';
 import type { ObjectStore } from '../storage/object-store.js';
 import { CallAdmission } from '../stubs/call-order.js';
 import { DurableObjectId } from '../stubs/object-id.js';
@@ -186,7 +187,9 @@ export class Instance implements InstanceParts {
 
   async #serveRequest(request: BufferedRequest): Promise<BufferedResponse> {
     if (request.isRpc) {
-      return serveRpc(this.#object, request, (error) => this.#countFailure(error));
+      return request.url === MERGE_METHOD
+        ? serveMergeStep(this.store, request)
+        : serveRpc(this.#object, request, (error) => this.#countFailure(error));
     }
     const response = await this.#callHandler('fetch', createRequest(request));
     return bufferResponse(response, (state) => ({

@@ -22,20 +22,19 @@ export const AUTHORIZATION_RULES =
   'use storage.transactionSync() for transactions; ATTACH, temporary tables, sqlite_dbpage and ' +
   'most pragmas are not available';
 
-/** What the application's statements do besides reading and writing rows. */
-export interface StatementEffects {
-  pragma?: { readonly name: string; readonly argument: string | undefined };
-  createsVirtualTable?: true;
+interface Pragma {
+  readonly name: string;
+  readonly argument: string | undefined;
 }
 
 let isTrusted = false;
-let effects: StatementEffects | undefined;
+let lastPragma: Pragma | undefined;
 
-/** Returns the effects of what SQLite has prepared since the last call. */
-export function takeEffects(): StatementEffects | undefined {
-  const taken = effects;
-  effects = undefined;
-  return taken;
+/** Returns the application's pragma that SQLite has prepared since the last call. */
+export function takePragma(): Pragma | undefined {
+  const pragma = lastPragma;
+  lastPragma = undefined;
+  return pragma;
 }
 
 /** Lets `action` prepare and run any statement. */
@@ -52,14 +51,13 @@ export function runTrusted<Value>(action: () => Value): Value {
 function isAllowed(action: number, subject: number, argument: number, schema: number): boolean {
   if (action === capi.SQLITE_PRAGMA) {
     const name = readCString(subject).toLowerCase();
-    (effects ??= {}).pragma = {
+    lastPragma = {
       name,
       argument: argument === 0 ? undefined : readCString(argument),
     };
     return ALLOWED_PRAGMAS.has(name) && (name !== 'page_size' || argument === 0);
   }
   if (action === capi.SQLITE_CREATE_VTABLE) {
-    (effects ??= {}).createsVirtualTable = true;
     return readCString(argument).toLowerCase() !== 'sqlite_dbpage';
   }
   if (TABLE_ACTIONS.has(action) && readCString(subject) === 'sqlite_dbpage') {

@@ -1,7 +1,6 @@
 import { checkStackSpace } from '../stack-guard.js';
-import { takeEffects } from './authorizer.js';
+import { takePragma } from './authorizer.js';
 import type { Connection } from './connection.js';
-import { enableSecureDeletion } from './full-text.js';
 import { prepareWithLimitClause } from './limit-clause.js';
 import { isDamageError, openConnection } from './open-connection.js';
 import { PAGE_BYTES, type PageFile } from './page-file.js';
@@ -34,7 +33,8 @@ export class Database {
   /** The depth of the savepoint that has the first uncommitted write. */
   #writeDepth: number | undefined;
   #isTransactionLost = false;
-  #secureDeletion: 'unknown' | 'uncommitted' | 'enabled' = 'unknown';
+  /** Whether workerd would be in a transaction, which a savepoint or a possible write starts. */
+  #hasImplicitTransaction = false;
   #damageMessage: string | undefined;
   readonly #settings = new Map<string, string>();
   #lastRowId = 0n;
@@ -60,11 +60,12 @@ export class Database {
     hasOtherWrites = false,
   ): QueryResult {
     const bindings = values.map(convertBinding);
+    this.#hasImplicitTransaction ||= hasOtherWrites || savepointDepth > 0;
     // An overflow also costs other objects their transactions, so a client must not repeat it.
     checkStackSpace(getEpoch() === 0 ? 'usual' : 'full');
     try {
       return this.#useConnection((connection) =>
-        this.#runStatements(connection, sql, bindings, savepointDepth, hasOtherWrites),
+        this.#runStatements(connection, sql, bindings, savepointDepth),
       );
     } catch (error) {
       if (this.#checkLoss() && !(error instanceof TransactionLostError)) {
@@ -83,6 +84,7 @@ export class Database {
   }
 
   releaseSavepoint(depth: number): void {
+    this.#hasImplicitTransaction = true;
     if (this.#writeDepth === depth) {
       this.#writeDepth--;
     }
@@ -97,6 +99,7 @@ export class Database {
   }
 
   rollBackSavepoint(depth: number): void {
+    this.#hasImplicitTransaction = true;
     const hasAllWrites = this.#writeDepth === depth;
     if (!this.#checkLoss() && this.#openDepths.at(-1) === depth) {
       this.#openDepths.pop();
@@ -111,13 +114,11 @@ export class Database {
       this.#writeDepth = undefined;
       this.#isTransactionLost = false;
     }
-    if (this.#secureDeletion === 'uncommitted') {
-      this.#secureDeletion = 'unknown';
-    }
   }
 
   /** Writes the changed pages to the file. Throws if a deferred constraint is violated. */
   commit(): void {
+    this.#hasImplicitTransaction = false;
     if (this.#checkLoss() || this.#openDepths.length > 0) {
       this.#useConnection((connection) => this.#commitTransaction(connection));
     }
@@ -143,7 +144,6 @@ export class Database {
   #forgetTransaction(): void {
     this.#isTransactionLost = this.hasTransaction;
     this.#openDepths = [];
-    this.#secureDeletion = 'unknown';
   }
 
   #useConnection<Value>(action: (connection: Connection) => Value): Value {
@@ -209,9 +209,6 @@ export class Database {
     if (this.hasTransaction) {
       this.#lastRowId = functions.sqlite3_last_insert_rowid(connection.pointer);
     }
-    if (this.#secureDeletion === 'uncommitted') {
-      this.#secureDeletion = 'enabled';
-    }
     this.#openDepths = [];
     this.#writeDepth = undefined;
   }
@@ -221,14 +218,13 @@ export class Database {
     sql: string,
     bindings: readonly Binding[],
     depth: number,
-    hasOtherWrites: boolean,
   ): QueryResult {
     connection.limitPageCount(this.maxPageCount);
     let result: QueryResult | undefined;
     for (let text = sql; text !== '';) {
       // A pragma has its effect when it is prepared.
       this.#openSavepoint(connection, depth);
-      takeEffects();
+      takePragma();
       const cached = connection.findStatement(text);
       const [statement, remainder] = cached
         ? [cached, '']
@@ -236,29 +232,20 @@ export class Database {
       if (statement === undefined) {
         break;
       }
-      const effects = takeEffects();
-      if (effects?.pragma?.argument !== undefined && SETTING_NAMES.has(effects.pragma.name)) {
-        const isTransactionEmpty = depth === 0 && !hasOtherWrites && !this.hasTransaction;
-        this.#changeSetting(
-          connection,
-          effects.pragma.name,
-          effects.pragma.argument,
-          isTransactionEmpty,
-        );
+      const pragma = takePragma();
+      if (pragma?.argument !== undefined && SETTING_NAMES.has(pragma.name)) {
+        this.#changeSetting(connection, pragma.name, pragma.argument);
         this.#openSavepoint(connection, depth);
       }
-      const isCached = remainder === '' && effects === undefined;
+      const isCached = remainder === '' && pragma === undefined;
       if (isCached && cached === undefined) {
         connection.cacheStatement(text, statement);
       }
       const ownBindings = remainder === '' ? bindings : [];
-      result = this.#trackWrites(connection, depth, statement.isWriter, () =>
+      this.#hasImplicitTransaction ||= statement.isWriter;
+      result = this.#trackWrites(connection, depth, () =>
         isCached ? statement.execute(ownBindings) : statement.executeAndFinalize(ownBindings),
       );
-      // A cached statement may have been prepared again.
-      if (effects?.createsVirtualTable ?? takeEffects()?.createsVirtualTable) {
-        this.#secureDeletion = 'unknown';
-      }
       text = remainder;
     }
     if (result === undefined) {
@@ -267,33 +254,19 @@ export class Database {
     return result;
   }
 
-  /** SQLite ignores `foreign_keys` in a transaction. On workerd, a write or a savepoint starts that. */
-  #changeSetting(
-    connection: Connection,
-    name: string,
-    value: string,
-    isTransactionEmpty: boolean,
-  ): void {
+  /** SQLite ignores `foreign_keys` in a transaction. */
+  #changeSetting(connection: Connection, name: string, value: string): void {
     if (name !== 'foreign_keys') {
       this.#settings.set(name, value);
-    } else if (isTransactionEmpty) {
+    } else if (!this.#hasImplicitTransaction && !this.hasTransaction) {
       this.#commitTransaction(connection);
       applySetting(connection, name, value);
       this.#settings.set(name, value);
     }
   }
 
-  #trackWrites(
-    connection: Connection,
-    depth: number,
-    isWriter: boolean,
-    execute: () => QueryResult,
-  ): QueryResult {
+  #trackWrites(connection: Connection, depth: number, execute: () => QueryResult): QueryResult {
     try {
-      if (isWriter && this.#secureDeletion === 'unknown') {
-        enableSecureDeletion(connection);
-        this.#secureDeletion = 'uncommitted';
-      }
       const result = execute();
       this.#recordWrites(connection, depth);
       return result;

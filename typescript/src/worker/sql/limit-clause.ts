@@ -49,13 +49,15 @@ function translateLimitClause(sql: string): string | undefined {
   const hasJoin =
     verb.text === 'UPDATE' &&
     tokens.some(({ text }, index) => text === 'FROM' && tokens[index - 1]?.text !== 'DISTINCT');
-  if (hasJoin || /[?:@$]/.test(returning)) {
+  if (hasJoin || returning.match(TOKEN)?.some((text) => /^[?:@$]/.test(text))) {
     return undefined;
   }
+  // Otherwise a common table expression could hide the table in the subquery.
+  const schema = tokens[verbIndex + prefixLength + 1]?.text.startsWith('.') ? '' : 'main.';
   // A line break ends a trailing comment.
   return [
     sql.slice(0, whereStart),
-    'WHERE _rowid_ IN (SELECT _rowid_ FROM',
+    `WHERE _rowid_ IN (SELECT _rowid_ FROM ${schema}`,
     sql.slice(tokens[verbIndex + prefixLength]?.index, tableEnd),
     sql.slice(whereStart, returningStart),
     sql.slice(limitStart, length),

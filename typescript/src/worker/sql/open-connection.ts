@@ -3,13 +3,14 @@ import { Connection } from './connection.js';
 import type { PageFile } from './page-file.js';
 import { capi, functions, SqlError, wasm } from './sqlite.js';
 
-/** workerd's values for the limits that bound SQLite's recursion. */
-const RECURSION_LIMITS = [
-  [capi.SQLITE_LIMIT_LIKE_PATTERN_LENGTH, 50],
+/** workerd's values for the limits that bound SQLite's recursion on the stack. */
+const MAX_PATTERN_BYTES = 50;
+const SCHEMA_LIMITS = [
   [capi.SQLITE_LIMIT_EXPR_DEPTH, 100],
   [capi.SQLITE_LIMIT_COMPOUND_SELECT, 5],
-  [capi.SQLITE_LIMIT_TRIGGER_DEPTH, 10],
 ] as const;
+const MAX_STORED_PATTERN_BYTES = 1000;
+const PATTERN_QUERY = "SELECT sql FROM sqlite_schema WHERE sql LIKE '%like%' OR sql LIKE '%glob%'";
 
 /** Well below the default `--handler-timeout`. The check starts with the structure of the b-trees. */
 const CHECK_TIMEOUT_MILLIS = 3000;
@@ -65,12 +66,23 @@ function createConnection(file: PageFile, prepare: (connection: Connection) => v
   }
 }
 
-function createLimitedConnection(file: PageFile, limitCount: number): Connection {
+/** A constraint of release 0.3.0 can have a longer pattern, without which no row could be written. */
+function limitPatterns(connection: Connection): void {
+  const schema = (connection.query(PATTERN_QUERY).flat() as string[]).join();
+  let maxBytes = MAX_PATTERN_BYTES;
+  for (const [, pattern = ''] of schema.matchAll(/\b(?:like|glob)[\s(]*'((?:[^']|'')*)'/gi)) {
+    maxBytes = Math.max(maxBytes, Math.min(Buffer.byteLength(pattern), MAX_STORED_PATTERN_BYTES));
+  }
+  functions.sqlite3_limit(connection.pointer, capi.SQLITE_LIMIT_LIKE_PATTERN_LENGTH, maxBytes);
+}
+
+function createLimitedConnection(file: PageFile, limits: typeof SCHEMA_LIMITS | []): Connection {
   return createConnection(file, (connection) => {
-    for (const [category, value] of RECURSION_LIMITS.slice(0, limitCount)) {
+    for (const [category, value] of limits) {
       functions.sqlite3_limit(connection.pointer, category, value);
     }
     connection.applySettings();
+    limitPatterns(connection);
   });
 }
 
@@ -83,12 +95,12 @@ export function openConnection(file: PageFile): Connection {
     }).close();
   }
   try {
-    return createLimitedConnection(file, RECURSION_LIMITS.length);
+    return createLimitedConnection(file, SCHEMA_LIMITS);
   } catch (error) {
     if (!(error instanceof SqlError)) {
       throw error;
     }
-    // Releases up to 0.3.0 stored schemas beyond the limits. Only the first does not apply to a schema.
-    return createLimitedConnection(file, 1);
+    // Releases up to 0.3.0 stored schemas beyond the limits.
+    return createLimitedConnection(file, []);
   }
 }

@@ -24,7 +24,13 @@ function encodeInit<Init extends { headers?: HeadersInit }>(
   init: Init | undefined,
 ): Init | undefined {
   const headers = encodeHeaders(init?.headers);
-  return init && headers !== init.headers ? { ...init, headers } : init;
+  if (!init || headers === init.headers) {
+    return init;
+  }
+  // Its members may be inherited, or getters.
+  return new Proxy({} as Init, {
+    get: (_target, name) => (name === 'headers' ? headers : Reflect.get(init, name)),
+  });
 }
 
 export class Request extends NativeRequest {

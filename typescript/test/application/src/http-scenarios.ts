@@ -16,6 +16,9 @@ export const passTextHeaders: Scenario = async (_ctx, env) => {
   ];
 };
 
+export const inheritOptions: Scenario = () =>
+  new Response('', Object.create({ status: 404, headers: { a: 'b' } }) as ResponseInit).status;
+
 export const omitEmptyBody: Scenario = () =>
   [204, 304].map((status) => new Response('', { status }).status);
 

@@ -150,6 +150,11 @@ export const switchForeignKeys: Scenario = async ({ storage }) => {
   storage.kv.put('key', 1);
   sql.exec('PRAGMA foreign_keys = OFF');
   await recordState();
+  sql.exec('CREATE TABLE IF NOT EXISTS parent (id); PRAGMA foreign_keys = OFF');
+  await recordState();
+  storage.transactionSync(() => undefined);
+  sql.exec('PRAGMA foreign_keys = OFF');
+  await recordState();
   for (const value of ['OFF', 'ON', 'OFF', 'ON']) {
     sql.exec('SELECT * FROM parent').toArray();
     sql.exec(`PRAGMA foreign_keys = ${value}`);
@@ -187,5 +192,11 @@ export const limitChangedRows: Scenario = ({ storage: { sql } }) => {
   sql.exec(`WITH ids AS (SELECT 4 LIMIT 1)
     UPDATE OR IGNORE "order" AS o SET "limit" = '; limit' /* where */ WHERE o.id NOT IN ids
     order by o.id DESC limit 1 offset 1; DELETE FROM main."order" LIMIT 1;`);
+  sql
+    .exec(
+      `INSERT INTO "order" (rowid) VALUES (0);
+    WITH "order" AS (SELECT 1) DELETE FROM "order" RETURNING '$' LIMIT 1`,
+    )
+    .toArray();
   return { deleted, rows: [...sql.exec('SELECT * FROM "order"').raw()] };
 };

@@ -90,6 +90,9 @@ export class Ledger extends TenureObject<Env> {
       console.log('calling fetch');
       return fetch(searchParams.get('url') ?? '');
     }
+    if (pathname === '/sql') {
+      return Response.json(this.ctx.storage.sql.exec(searchParams.get('text') ?? '').toArray());
+    }
     if (pathname === '/oversized') {
       void this.ctx.storage.put('key', new Uint8Array(9 << 20));
       return new Response('confirmed');

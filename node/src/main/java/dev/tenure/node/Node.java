@@ -382,6 +382,15 @@ public final class Node implements AdminBackend {
     if (conflict.isPresent()) {
       return CompletableFuture.completedFuture(new ObjectCommand.Failed(conflict.get()));
     }
+    CompletableFuture<ObjectCommand.Result> result =
+        script != null && request.purgesWholeHistory()
+            ? script.purgeObject(request.objectId(), () -> submitCommand(shard, request))
+            : submitCommand(shard, request);
+    return result.thenCompose(outcome -> request.confirmErasure(outcome, adapters.probe()));
+  }
+
+  private static CompletableFuture<ObjectCommand.Result> submitCommand(
+      Shard shard, ObjectCommandRequest request) {
     var result = new CompletableFuture<ObjectCommand.Result>();
     shard
         .getContext()
@@ -391,7 +400,7 @@ public final class Node implements AdminBackend {
                 shard
                     .getObjectHost()
                     .execute(request.objectId(), request.command(), result::complete));
-    return result.thenCompose(outcome -> request.confirmErasure(outcome, adapters.probe()));
+    return result;
   }
 
   @Override

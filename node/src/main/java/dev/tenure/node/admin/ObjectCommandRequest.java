@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public record ObjectCommandRequest(
     ObjectId objectId, ObjectCommand command, @Nullable Long callerMillis) {
   public static final String PATH = "/api/object";
+  private static final HistoryPoint LATEST_POINT = new HistoryPoint.AtSequence(Long.MAX_VALUE);
   private static final long CLOCK_TOLERANCE_MILLIS = 50_000;
 
   /**
@@ -48,6 +49,10 @@ public record ObjectCommandRequest(
     }
   }
 
+  public boolean purgesWholeHistory() {
+    return command.equals(new ObjectCommand.Purge(LATEST_POINT));
+  }
+
   boolean isErasure() {
     return command instanceof ObjectCommand.Purge
         || command instanceof ObjectCommand.Delete
@@ -65,7 +70,7 @@ public record ObjectCommandRequest(
               new ObjectCommand.Purge(
                   parameters.containsKey("at")
                       ? HistoryPoint.parse(getParameter(parameters, "at"))
-                      : new HistoryPoint.AtSequence(Long.MAX_VALUE));
+                      : LATEST_POINT);
           case "delete" -> new ObjectCommand.RequestDeletion();
           case "force-delete" -> new ObjectCommand.Delete();
           case "salvage" -> new ObjectCommand.ApplySalvage(false);

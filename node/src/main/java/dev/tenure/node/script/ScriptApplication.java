@@ -7,6 +7,7 @@ import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.object.script.ScriptEvent;
 import dev.tenure.core.object.script.ScriptHost;
@@ -34,6 +35,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -158,6 +160,14 @@ public final class ScriptApplication {
                         ErrorCode.OUTCOME_UNKNOWN,
                         "the entry's worker has ended, or did not answer within %d s"
                             .formatted(ENTRY_TIMEOUT.toSeconds()))));
+  }
+
+  /** Runs {@code purge}, which erases the whole history, so that no deleted row leaves a trace. */
+  public CompletableFuture<ObjectCommand.Result> purgeObject(
+      ObjectId objectId, Supplier<CompletableFuture<ObjectCommand.Result>> purge) {
+    return getDeployment().bundle().base().types().accessByType().containsKey(objectId.type())
+        ? new ScriptPurge(objectId, this::invokeObject, purge).run()
+        : purge.get();
   }
 
   private Deployment getDeployment() {

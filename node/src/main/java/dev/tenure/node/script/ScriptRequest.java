@@ -43,6 +43,10 @@ public record ScriptRequest(
     return (path.isEmpty() ? "/" : path) + (query.isEmpty() ? "" : "?" + query);
   }
 
+  static ScriptRequest createRemoteCall(String methodName, byte[] body) {
+    return new ScriptRequest(RPC_METHOD, "", methodName, List.of(), body);
+  }
+
   static ScriptRequest read(JsonNode request, Frame frame) {
     String url = request.required("url").stringValue();
     boolean isRpc = request.has("isRpc");

@@ -452,7 +452,7 @@ final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
     }
   }
 
-  private static ScriptResponse convertOutcome(InvocationResult.Final outcome) {
+  static ScriptResponse convertOutcome(InvocationResult.Final outcome) {
     return switch (outcome) {
       case InvocationResult.Answered answered -> ScriptResponse.fromAnswer(answered);
       case InvocationResult.Failed failed -> ScriptResponse.fromError(failed.error());

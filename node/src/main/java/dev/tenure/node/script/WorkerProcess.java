@@ -159,6 +159,8 @@ final class WorkerProcess {
               .directory(config.directory().toFile())
               .redirectErrorStream(true);
       builder.environment().keySet().removeIf(key -> key.matches("(AWS|TENURE)_.*"));
+      // glibc would otherwise raise it, and then keep the memory of a discarded state.
+      builder.environment().putIfAbsent("MALLOC_MMAP_THRESHOLD_", String.valueOf(256 << 10));
       Process started = builder.start();
       process = started;
       preferForOutOfMemoryKill(started);
