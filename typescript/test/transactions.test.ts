@@ -459,14 +459,13 @@ describe('the access rule', () => {
   });
 
   test.each([
-    ['expires', () => 'bob:expiring'],
-    [
-      'is banned at a refresh',
-      (count: number) => ({ token: count > 0 ? 'bob:banned' : 'bob', expiresInMillis: 3000 }),
-    ],
-  ])('ends the connection of a principal that %s', async (_name, createToken) => {
-    let count = 0;
-    await connect(() => createToken(count++));
+    ['expires', 'bob:expiring', undefined],
+    ['is banned at a refresh', 'bob', 1500],
+  ])('ends the connection of a principal that %s', async (_name, firstToken, expiresInMillis) => {
+    let token = firstToken;
+    await connect(() => (expiresInMillis === undefined ? token : { token, expiresInMillis }));
+
+    token = 'bob:banned';
 
     await expect.poll(() => request('list')).toEqual({ 'closed/bob': false });
   });

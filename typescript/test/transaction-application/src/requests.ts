@@ -93,11 +93,18 @@ export const requests: Record<string, Command | undefined> = {
     }
   },
   async writeBesideRollback({ ctx }, source) {
+    let hasRolledBack = false;
+    const rollback = rollBackAfter(ctx, () => scheduler.wait(50)).then(
+      () => (hasRolledBack = true),
+    );
     const write = async () => {
-      await SOURCES[source]?.();
-      ctx.storage.kv.put('seen', ctx.storage.kv.get('balance') ?? 'committed');
+      for (let seen: unknown; !hasRolledBack;) {
+        await SOURCES[source]?.();
+        seen ??= ctx.storage.kv.get('balance');
+        ctx.storage.kv.put('seen', seen ?? 'committed');
+      }
     };
-    await Promise.all([write(), rollBackAfter(ctx, () => scheduler.wait(100))]);
+    await Promise.all([write(), rollback]);
   },
   writeInCallback({ ctx }) {
     const write = new Promise<void>((resolve) => {
