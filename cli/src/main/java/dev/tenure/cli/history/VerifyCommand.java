@@ -31,8 +31,6 @@ import picocli.CommandLine.Mixin;
     name = "verify",
     description = "Restore objects from the bucket alone, and check contiguity and checksums.")
 public final class VerifyCommand implements Callable<Integer> {
-  private static final String WITNESS_NOTE =
-      "; %d objects have no witness that would show a lost head, so run 'tenure repair --all'";
   private static final String UNCOMPARED_NOTE =
       "Not checked: whether this prefix has every confirmed write. Its content cannot show that; if it is a copy or a replica, give --original-endpoint.";
 
@@ -97,7 +95,10 @@ public final class VerifyCommand implements Callable<Integer> {
                       report.writes,
                       report.writesOnlyInSegments,
                       report.failedObjects)
-              + (missingWitnessCount == 0 ? "" : WITNESS_NOTE.formatted(missingWitnessCount)));
+              + (missingWitnessCount == 0
+                  ? ""
+                  : "; %d objects have no witness that would show a lost head, so run 'tenure repair --all'"
+                      .formatted(missingWitnessCount)));
       if (!isComparedWithOriginal && prefix.readKey(BucketMarkers.BACKUP_KEY).isEmpty()) {
         output.getErr().println(UNCOMPARED_NOTE);
       }

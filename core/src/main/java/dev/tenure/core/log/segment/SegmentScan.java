@@ -235,9 +235,12 @@ public final class SegmentScan implements Cancellable {
   }
 
   private void deliverSlots() {
-    while (!isPaused
-        && readsBySlot.get(next.slot()) instanceof SlotRead read
-        && read.content instanceof SlotContent content) {
+    while (!isPaused) {
+      SlotRead read = readsBySlot.get(next.slot());
+      SlotContent content = read == null ? null : read.content;
+      if (content == null) {
+        break;
+      }
       readsBySlot.remove(next.slot());
       reportUsage();
       switch (content) {

@@ -36,6 +36,8 @@ public record HeadReplacer(HostContext<?> host, HistoryStore store, ObjectKey ob
   public record Unconfirmed() implements Result {}
 
   /**
+   * Replaces {@code stored} once its epoch is confirmed.
+   *
    * @param witness read before {@code stored}; null if its running owner has supplied that head
    * @param prepareHead uploads the blobs of the next head, and passes that head on
    */

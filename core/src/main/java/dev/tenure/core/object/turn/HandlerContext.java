@@ -150,9 +150,10 @@ public final class HandlerContext implements ObjectContext {
   /** A script's run ends with the transaction that removes or replaces its alarm. */
   private void markScriptRun(String name) {
     Operation.SetAlarm alarm = runtime.getHandlerState().getAlarm(name);
+    Work work = runtime.getRunningWork();
     if (alarm != null
         && alarm.timeMillis() <= runtime.getOutput().getTimeMillis()
-        && runtime.getRunningWork() instanceof Work work
+        && work != null
         && work.mayContinueAlarm()
         && runtime.getTransaction().getPrincipal().equals(Principal.SYSTEM)) {
       runtime.getTransaction().apply(AlarmRuns.createRunMark(name), 0);
