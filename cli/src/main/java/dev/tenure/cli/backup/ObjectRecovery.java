@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
+import dev.tenure.cli.admin.AdminClient;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.CommandEnvironment;
+import dev.tenure.cli.history.OwnerOptions;
 import dev.tenure.cli.scan.ErasureRequests;
 import dev.tenure.cli.scan.WakeUps;
 import dev.tenure.core.cluster.ClusterIdentity;
@@ -37,8 +39,10 @@ import dev.tenure.core.storage.history.WakeUpEntry;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.core.storage.state.WriteRecord;
+import dev.tenure.node.common.OperatorException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -120,10 +124,10 @@ final class ObjectRecovery {
   }
 
   /** Checks that the object may be recovered and that its copy is readable. It writes nothing. */
-  void checkRecovery(CreationBatch batch) {
+  void checkRecovery(CreationBatch batch, @Nullable AdminClient admin) {
     visitBackedUpHead(
         backedUp -> {
-          occupant = checkOccupant(batch.getInstaller(), waitForRelease(batch), backedUp);
+          occupant = checkOccupant(batch.getInstaller(), waitForRelease(batch, admin), backedUp);
           if (occupant instanceof Vacant(Target vacant)) {
             checkLaterSnapshot(batch.getInstaller(), vacant, backedUp);
             checkSource(backedUp);
@@ -224,15 +228,34 @@ final class ObjectRecovery {
    * A deletion would be faster, but it also erases salvaged writes, and those that browsers have
    * stored.
    */
-  private Occupant waitForRelease(CreationBatch batch) {
+  private Occupant waitForRelease(CreationBatch batch, @Nullable AdminClient admin) {
     CommandEnvironment environment = CommandEnvironment.getCurrent();
     Occupant found = findOccupant(batch);
+    if (found instanceof Written && isOpen(batch.getInstaller().owners(), found)) {
+      requestRelease(admin);
+    }
     while (isOpen(batch.getInstaller().owners(), found)
         && environment.getMonotonicNanos() - startNanos < RELEASE_TIMEOUT.toNanos()) {
       environment.sleep(POLL_INTERVAL);
       found = findOccupant(batch);
     }
     return found;
+  }
+
+  /** A node keeps the claim of an idle object with writes for up to its {@code --claim-timeout}. */
+  private void requestRelease(@Nullable AdminClient admin) {
+    if (admin == null) {
+      throw new BucketSession.HistoryException(
+          "is open on a node; stop its clients, and give --admin-url so that the node releases it");
+    }
+    try {
+      OwnerOptions.runCommand(admin, id, "release", Map.of());
+    } catch (OperatorException e) {
+      throw new BucketSession.HistoryException("was not released: " + e.getMessage());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new OperatorException("interrupted during the release of " + id, e);
+    }
   }
 
   private boolean isOpen(OwnerResolver owners, Occupant found) {

@@ -2,6 +2,7 @@ package dev.tenure.cli.backup;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
+import dev.tenure.cli.admin.AdminClient;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.Output;
 import dev.tenure.cli.scan.CreationRun;
@@ -44,9 +45,12 @@ final class RecoveryBatch {
   private final BucketSession target;
   private final ObjectScan scan;
   private final boolean replacesWrites;
+  private final @Nullable AdminClient admin;
   private final Map<RecoveredObject, ObjectRecovery> recoveries = new LinkedHashMap<>();
 
-  RecoveryBatch(BucketSession target, ObjectScan scan, boolean replacesWrites) {
+  RecoveryBatch(
+      BucketSession target, ObjectScan scan, boolean replacesWrites, @Nullable AdminClient admin) {
+    this.admin = admin;
     this.replacesWrites = replacesWrites;
     this.target = target;
     this.scan = scan;
@@ -87,7 +91,7 @@ final class RecoveryBatch {
     }
     var run = CreationRun.start(target, "restore-backup", sourceDigest, !listWakeUps().isEmpty());
     Set<RecoveredObject> created = new LinkedHashSet<>();
-    if (runPhase(recovery -> recovery.checkRecovery(run.batch()))
+    if (runPhase(recovery -> recovery.checkRecovery(run.batch(), admin))
         && runPhase(ObjectRecovery::uploadHistory)
         && (writeHeads(run.batch()) || target.read(run.batch()::findIfUncommitted).isEmpty())) {
       run.commitAndWake(listWakeUps());

@@ -1,6 +1,7 @@
 package dev.tenure.cli.backup;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.cli.admin.AdminClient;
 import dev.tenure.cli.backup.RecoveryBatch.RecoveredObject;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.ObjectIdConverter;
@@ -9,9 +10,11 @@ import dev.tenure.cli.scan.ObjectScan;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Sha256;
 import dev.tenure.node.common.OperatorException;
+import dev.tenure.node.config.AdminTokenOption;
 import dev.tenure.node.s3.BucketOptions;
 import dev.tenure.node.s3.S3Config;
 import dev.tenure.wire.ByteWriter;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -67,6 +70,15 @@ public final class RestoreBackupCommand implements Callable<Integer> {
       description =
           "Replace named objects that exist, once no node runs them. Their later writes are kept as salvage.")
   private boolean replacesWrites;
+
+  @Option(
+      names = "--admin-url",
+      paramLabel = "URL",
+      description =
+          "The admin port of any node, through which a named object's owner is asked to release it.")
+  private @Nullable URI adminUrl;
+
+  @Mixin private AdminTokenOption token = new AdminTokenOption();
 
   @Override
   public Integer call() {
@@ -134,7 +146,12 @@ public final class RestoreBackupCommand implements Callable<Integer> {
     }
     BackupDescriptor descriptor = BackupDescriptor.readCompletedOrCopy(backup, generation);
     target.selectObjects(ids);
-    var batch = new RecoveryBatch(target, scan, replacesWrites);
+    var batch =
+        new RecoveryBatch(
+            target,
+            scan,
+            replacesWrites,
+            adminUrl == null ? null : new AdminClient(adminUrl, token));
     batch.selectSources(backup, descriptor, generation, ids);
     List<RecoveredObject> recovered =
         batch.recoverObjects(computeDigest(descriptor), output.getErr());

@@ -14,7 +14,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of a command that runs on an object's owner, reached through any node. */
-final class OwnerOptions {
+public final class OwnerOptions {
   private static final Duration TIMEOUT = Duration.ofSeconds(90);
 
   @Option(
@@ -27,14 +27,19 @@ final class OwnerOptions {
 
   ObjectCommandRequest.Answer runCommand(
       ObjectId id, String command, Map<String, String> parameters) throws InterruptedException {
+    return runCommand(new AdminClient(adminUrl, token), id, command, parameters);
+  }
+
+  public static ObjectCommandRequest.Answer runCommand(
+      AdminClient client, ObjectId id, String command, Map<String, String> parameters)
+      throws InterruptedException {
     var path =
         new StringBuilder(
             ObjectCommandRequest.PATH + "?command=" + command + "&object=" + encode(id.toString()));
     path.append("&now=").append(CommandEnvironment.getCurrent().getWallMillis());
     parameters.forEach(
         (name, value) -> path.append('&').append(name).append('=').append(encode(value)));
-    return new AdminClient(adminUrl, token)
-        .sendRequest("POST", path.toString(), TIMEOUT, ObjectCommandRequest.Answer.class);
+    return client.sendRequest("POST", path.toString(), TIMEOUT, ObjectCommandRequest.Answer.class);
   }
 
   private static String encode(String text) {

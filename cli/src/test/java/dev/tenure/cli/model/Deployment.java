@@ -1,6 +1,8 @@
 package dev.tenure.cli.model;
 
 import dev.tenure.core.CoreConfig;
+import dev.tenure.core.bucket.Json;
+import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.object.actor.Application;
 import dev.tenure.node.s3.BucketUrl;
 import dev.tenure.simulation.check.BucketInvariant;
@@ -53,6 +55,15 @@ final class Deployment {
     if (operations.contains(Operation.UPGRADE)) {
       setMaxFormat(FormatVersion.MIN_ENABLED);
     }
+    if (operations.contains(Operation.KEEP_CLAIMS)) {
+      CoreConfig config = fleet.getConfig();
+      fleet.setConfig(
+          new CoreConfig(
+              config.cluster(),
+              config.activation().withClaimTimeout(Duration.ofHours(1)),
+              config.actor(),
+              config.routing()));
+    }
     fleet.setShardCounts(List.of(1, 1, 2));
     commandFaults.hasS3Latency = world.drawChance(0.5);
     for (int index = 0; index < 3; index++) {
@@ -66,6 +77,11 @@ final class Deployment {
     log.print("the rollout starts");
     schemaVersion = latestSchemaVersion;
     setMaxFormat(SupportedVersions.LOCAL.maxFormat());
+  }
+
+  boolean isFormatPending() {
+    return Json.findFormatVersion(fleet.getBucket().getBody(ClusterIdentity.KEY)).orElseThrow()
+        < SupportedVersions.LOCAL.maxFormat();
   }
 
   private void setMaxFormat(int maxFormat) {

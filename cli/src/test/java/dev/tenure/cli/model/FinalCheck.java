@@ -79,6 +79,14 @@ record FinalCheck(
           }
         }
       }
+      // An idle owner answers from its state, and has not noticed the damage of its head.
+      if (deployment
+          .runCommand("inspect " + object.getId())
+          .errorOutput()
+          .contains("tenure repair")) {
+        allAnswer = false;
+        operator.repairObject(object, false, CommandProcess.NEVER_KILLED);
+      }
     }
     return allAnswer;
   }

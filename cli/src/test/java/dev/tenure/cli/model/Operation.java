@@ -37,5 +37,7 @@ enum Operation {
   /** The nodes start with the previous format, and each gets the latest at some restart. */
   UPGRADE,
   /** Each node gets the next schema version at some restart. */
-  DEPLOY
+  DEPLOY,
+  /** Idle objects keep their claims for an hour, as by default. */
+  KEEP_CLAIMS
 }

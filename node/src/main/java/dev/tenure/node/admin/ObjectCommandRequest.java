@@ -73,6 +73,7 @@ public record ObjectCommandRequest(
                       : LATEST_POINT);
           case "delete" -> new ObjectCommand.RequestDeletion();
           case "force-delete" -> new ObjectCommand.Delete();
+          case "release" -> new ObjectCommand.Release();
           case "salvage" -> new ObjectCommand.ApplySalvage(false);
           case "force-salvage" -> new ObjectCommand.ApplySalvage(true);
           case "salvage-positions" ->
@@ -81,7 +82,7 @@ public record ObjectCommandRequest(
               new ObjectCommand.ApplySalvage(true, parseSelection(parameters));
           default ->
               throw new IllegalArgumentException(
-                  "command must be restore, purge, delete, force-delete, salvage, force-salvage, salvage-positions or force-salvage-positions");
+                  "command must be restore, purge, delete, force-delete, release, salvage, force-salvage, salvage-positions or force-salvage-positions");
         };
     return new ObjectCommandRequest(
         ObjectId.parse(getParameter(parameters, "object")),

@@ -59,6 +59,23 @@ class ObjectCommandScenarioTest {
   }
 
   @Test
+  void releasesOnlyAnObjectWithoutSockets() {
+    Position last = notes.put(ID, "a", "1");
+    notes.put(OTHER_ID, "a", "1");
+    notes.subscribe(OTHER_ID, new SessionListener() {});
+    notes.fleet.runFor(Duration.ofSeconds(1));
+
+    assertThat(notes.execute(ID, new ObjectCommand.Release())).isEqualTo(new Done(last));
+    assertThat(notes.execute(OTHER_ID, new ObjectCommand.Release()))
+        .isInstanceOf(ObjectCommand.Failed.class);
+
+    notes.fleet.runFor(Duration.ofSeconds(1));
+    assertThat(notes.access.readHead(ID).head().owner()).isNull();
+    assertThat(notes.access.readHead(OTHER_ID).head().owner()).isNotNull();
+    assertThat(notes.get(ID, "a")).isEqualTo("1");
+  }
+
+  @Test
   void routesACommandAgainIfItsOwnerIsRevokedBeforeItIsSent() {
     Position good = notes.put(ID, "a", "good");
     notes.put(ID, "a", "bad");

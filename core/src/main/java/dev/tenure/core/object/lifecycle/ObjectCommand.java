@@ -39,6 +39,9 @@ public sealed interface ObjectCommand {
     }
   }
 
+  /** Gives up the claim of an object without sockets, so that a recovery can replace its head. */
+  record Release() implements ObjectCommand {}
+
   sealed interface Result {}
 
   /** {@code position} is the end of the object's history after the command. */
@@ -61,6 +64,7 @@ public sealed interface ObjectCommand {
           Fields.writeList(
               writer.writeByte(6).writeBoolean(isForced), selection, PositionRange::write);
       case RequestDeletion _ -> writer.writeByte(5);
+      case Release _ -> writer.writeByte(7);
     }
   }
 
@@ -76,6 +80,7 @@ public sealed interface ObjectCommand {
       case 5 -> new RequestDeletion();
       case 6 ->
           new ApplySalvage(reader.readBoolean(), Fields.readList(reader, PositionRange::read));
+      case 7 -> new Release();
       default -> throw new MalformedDataException("unknown object command tag " + tag);
     };
   }

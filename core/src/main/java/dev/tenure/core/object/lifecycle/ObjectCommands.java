@@ -214,6 +214,7 @@ public final class ObjectCommands<R extends ResidentObject> {
                   callback,
                   sequence ->
                       purges.purgeThrough(object, point, sequence, deadlineNanos, callback)));
+      case ObjectCommand.Release _ -> releaseObject(object, deadlineNanos, callback);
       case ObjectCommand.ApplySalvage apply ->
           editRunner.startOrJoin(
               object,
@@ -228,6 +229,24 @@ public final class ObjectCommands<R extends ResidentObject> {
                   withValue(
                       callback, decoded -> salvage.deliverSalvage(object, decoded, callback)));
     }
+  }
+
+  /** The object keeps running until the bucket has accepted a write. */
+  private void releaseObject(
+      ClaimedObject<R> object, long deadlineNanos, Consumer<Result> callback) {
+    object.prepareRelease(
+        () -> {
+          if (router.isExpired(deadlineNanos) || !object.isRunning()) {
+            callback.accept(CommandResults.createMoved(object.getId()));
+          } else if (object.getResident().getConnectionCount() > 0) {
+            String message = "object " + object.getId() + " has open sockets; stop its clients";
+            callback.accept(new Failed(HostError.of(ErrorCode.UNAVAILABLE, message)));
+          } else {
+            var done = new ObjectCommand.Done(object.getLastPosition());
+            object.release();
+            callback.accept(done);
+          }
+        });
   }
 
   /** An empty delivery has no other effect than the activation. */
