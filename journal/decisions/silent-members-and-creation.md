@@ -8,10 +8,10 @@ Waiting for all of them lets one cut-off node, which rejoins after each revocati
 | Keep asking a skipped member | Rejected by reading. It confirms its queued writes before it reads the question, and the object has opened empty by then. |
 | Revoke a silent member | Rejected by reading. A cut-off creator would revoke the majority, and an overload would revoke slow nodes. |
 | Skip a member whose log is empty | Rejected: an owner that has only served reads has an empty log. |
-| A new key or lease field for "withdrawn" | Rejected: a new stored format. |
-| Permit heirs only once an incarnation may own objects, and publish that at once | Built. A node that withdraws ends its incarnation, so the next one's lease shows that it holds nothing. |
+| Permit heirs only once an incarnation may own objects, and read the lease | Built and removed. An independent test found two owners at format 4, where no lease permits heirs, and a cut-off node of 0.3.0 blocked all creations. By reading, a claim could also precede that lease write. |
+| A key for each incarnation that says whether it may own objects | Built. It does not depend on the format, a claim waits for it, and its absence identifies an earlier release, for which the earlier rule stays. |
 
-Before format 5 no lease permits heirs, so there a lease counts only if its log has writes. A cut-off node of 0.3.0 permits heirs although it is withdrawn, and blocks creations until it is stopped.
+A node that withdraws ends its incarnation, so the next one's key shows that it holds nothing. The key costs a PUT beside the first lease, and a DELETE in the drain. A drain by 0.3.0 leaves it behind.
 
 **What remains,** each only after the loss of both keys:
 

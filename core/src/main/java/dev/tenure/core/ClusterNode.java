@@ -11,6 +11,7 @@ import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.lease.LeaseDirectory;
 import dev.tenure.core.cluster.membership.FailureDetector;
 import dev.tenure.core.cluster.membership.Membership;
+import dev.tenure.core.cluster.membership.OwnershipPermit;
 import dev.tenure.core.cluster.placement.LoadBalancer;
 import dev.tenure.core.cluster.placement.PlacementConfig;
 import dev.tenure.core.cluster.recovery.AbandonedDisks;
@@ -61,7 +62,6 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
   /** Rerouting a revoked node's clients occupies the loop, so it starts after the seals. */
   private static final long SEAL_PRIORITY_NANOS = ClusterContext.TICK_NANOS / 10;
 
-  private static final long LISTING_TIMEOUT_NANOS = 10 * ClusterContext.TICK_NANOS;
   private static final int TICKS_PER_GARBAGE_COLLECTION = 10;
 
   /** The parts that need the journal's content. */
@@ -85,13 +85,11 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
   private @Nullable OwnerLog log;
   private @Nullable IncarnationId lastIncarnation;
   private @Nullable Runnable onLeft;
+  private @Nullable OwnershipPermit permit;
   private Pending<Boolean> diskReclaimed = new Pending<>();
+  private Pending<Boolean> permitStored = new Pending<>();
   private boolean isJournalLoaded;
   private boolean serving;
-
-  /** Whether the node has served without a withdrawal at any time in this incarnation. */
-  private boolean mayOwnObjects;
-
   private boolean leaving;
   private long tickCount;
 
@@ -141,7 +139,10 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
             new RecoveryBuffers(context),
             () -> log == null ? 0 : log.getLease().getBucketWorkingNanos());
     var recovery =
-        new RecoveryCoordinator(recoveryContext, shards, () -> !leaving && getImpairment() == null);
+        new RecoveryCoordinator(
+            recoveryContext,
+            shards,
+            () -> !leaving && getImpairment() == null && (!serving || mayOwnObjects()));
     roles =
         new Roles(
             copies,
@@ -269,11 +270,6 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
   }
 
   @Override
-  public void checkMayOwnObjects(IncarnationId incarnation, Consumer<Boolean> callback) {
-    leases.read(incarnation, stored -> callback.accept(stored.lease().mayOwnObjects()));
-  }
-
-  @Override
   public void searchRevokedLogs(ObjectKey objectKey, Consumer<LogEvidence> callback) {
     revokedLogs.searchLogs(objectKey, callback);
   }
@@ -297,7 +293,24 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
 
   @Override
   public void authorizePeer(Peer peer, Consumer<Boolean> onDecision) {
-    membership.authorizePeer(peer, onDecision);
+    if (sharesEnsembleWith(peer)) {
+      onDecision.accept(true);
+    } else {
+      membership.authorizePeer(peer, onDecision);
+    }
+  }
+
+  /**
+   * An owner sends its lease to its followers. So those with and without the bucket know each other
+   * although {@code members/} does not show it to one of them (R6).
+   */
+  private boolean sharesEnsembleWith(Peer peer) {
+    return roles != null
+        && roles.copies().getCopies().stream()
+            .map(copy -> leases.find(copy.getIncarnation()))
+            .filter(Objects::nonNull)
+            .flatMap(known -> known.getLease().ensemble().stream())
+            .anyMatch(copy -> copy.peer().equals(peer));
   }
 
   @Override
@@ -311,7 +324,17 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
   public void handleLeaseCreated() {
     OwnerLog created = Objects.requireNonNull(log);
     // Only a member holds writes, so no log depends on a disk that is still given up (R10).
-    diskReclaimed.await(_ -> joinCluster(created));
+    Pending<Boolean> stored = permitStored;
+    diskReclaimed.await(_ -> stored.await(_ -> joinAfterListing(created)));
+  }
+
+  /** A node that cannot list the members could authorize no recoverer, so it is none (R6). */
+  private void joinAfterListing(OwnerLog created) {
+    if (getImpairment() == Impairment.BUCKET) {
+      membership.refresh(() -> joinCluster(created));
+    } else {
+      joinCluster(created);
+    }
   }
 
   private void joinCluster(OwnerLog created) {
@@ -327,21 +350,18 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
     if (created.equals(log)) {
       LOGGER.info("incarnation started: incarnation={}", created.getIncarnation());
       serving = true;
-      permitOwnership();
+      if (context.enabledFormat().getVersion() >= FormatVersion.SUCCESSION) {
+        created.getLease().permitHeirs();
+      }
+      shards.setMayOwnObjects(mayOwnObjects());
       shards.startIncarnation(created);
       getRoles().recovery().getHeirs().startIncarnation(created.getIncarnation());
       balancer.startIncarnation(created.getIncarnation());
     }
   }
 
-  /** Until the lease permits heirs, it shows other nodes that this one holds no object (R18). */
-  private void permitOwnership() {
-    if (!mayOwnObjects && serving && getImpairment() == null) {
-      mayOwnObjects = true;
-      if (context.enabledFormat().getVersion() >= FormatVersion.SUCCESSION) {
-        Objects.requireNonNull(log).getLease().permitHeirs();
-      }
-    }
+  private boolean mayOwnObjects() {
+    return serving && Objects.requireNonNull(permit).isGranted();
   }
 
   @Override
@@ -382,6 +402,10 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
                     context.leaseBucket(),
                     context.localPeer().diskId(),
                     () -> reclaimed.complete(true)));
+    var stored = new Pending<Boolean>();
+    permitStored = stored;
+    permit = new OwnershipPermit(context.leaseBucket(), incarnation);
+    permit.write(getImpairment() == null, () -> stored.complete(true));
     log =
         new OwnerLog(context, incarnation, getRoles().copies(), leases, membership, detector, this);
     log.start();
@@ -406,7 +430,6 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
     ended.stop();
     if (serving) {
       serving = false;
-      mayOwnObjects = false;
       shards.endIncarnation();
       getRoles().recovery().getHeirs().endIncarnation();
       balancer.endIncarnation();
@@ -444,7 +467,6 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
     }
     loaded.recovery().tick();
     updateHealth(loaded.health());
-    updateBucketAccess(loaded.follower());
     loaded.copies().tick();
     shards.reportProgress();
     shards.setWithdrawn(getImpairment() != null);
@@ -460,22 +482,15 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
   /** A failover needs nothing from this node, and is quicker than a release of each object. */
   private void updateHealth(HealthMonitor health) {
     health.tick(serving);
-    permitOwnership();
-    if (mayOwnObjects && log != null && health.shouldResign()) {
+    if (serving && health.getImpairment() == null) {
+      Objects.requireNonNull(permit).write(true, () -> shards.setMayOwnObjects(mayOwnObjects()));
+    }
+    if (mayOwnObjects() && log != null && health.shouldResign()) {
       context.events().recordEvent("incarnation_resigned");
       health.announceResignation(log.getIncarnation());
       endIncarnation(log);
       startIncarnation(createIncarnationId());
     }
-  }
-
-  /** Only a withdrawal shows that the other nodes have the bucket, and can replace a follower. */
-  private void updateBucketAccess(Follower follower) {
-    boolean isWithdrawn = getImpairment() == Impairment.BUCKET;
-    if (isWithdrawn) {
-      membership.refreshIfOlderThan(LISTING_TIMEOUT_NANOS);
-    }
-    follower.setLacksBucket(isWithdrawn && membership.isListingSlowerThan(LISTING_TIMEOUT_NANOS));
   }
 
   private void advanceLeaving(Roles loaded, Runnable onDone) {

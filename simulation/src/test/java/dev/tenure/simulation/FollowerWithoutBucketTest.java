@@ -6,6 +6,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.simulation.check.Observation;
 import dev.tenure.simulation.fault.LastingFault;
 import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.port.BucketFaults;
 import dev.tenure.simulation.workload.Ledger;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node without the bucket cannot admit a process that has started since (R6, R10). */
 class FollowerWithoutBucketTest {
@@ -42,6 +44,48 @@ class FollowerWithoutBucketTest {
       }
     }
     Observation write = cluster.writeAndWaitForAck(OBJECT_ID, owner);
+
+    cluster.crashNodeAndWipeDisk(owner);
+
+    assertThat(readWithinTimeout(cluster).execution()).isEqualTo(write.execution());
+  }
+
+  /** Its disk stays in the ensemble, because no other can confirm a write beside the owner's. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void confirmsWritesInAnOutageThatHasReachedItFirst(boolean hasTwoZones) {
+    var cluster = SimulatedCluster.startNodes(1, 1);
+    SimulatedNode owner = cluster.activateObject(OBJECT_ID);
+    SimulatedNode follower = cluster.getFleet().addNode(hasTwoZones ? "zone-1" : "zone-0");
+    if (hasTwoZones) {
+      cluster.getFleet().addNode("zone-0");
+    }
+    cluster.waitUntilSettled();
+    LastingFault.BUCKET_HANGS.start(cluster.getFleet(), follower);
+    cluster.runFor(Duration.ofSeconds(20));
+    cluster.writeAndWaitForAck(OBJECT_ID, owner);
+
+    cluster.getNodes().forEach(node -> node.getBucketFaults().outage = BucketFaults.Outage.HANG);
+
+    assertThat(cluster.measureDuration(() -> cluster.writeAndWaitForAck(OBJECT_ID, owner)))
+        .isLessThan(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void votesAsTheOnlyNodeOfASecondZoneForAFollowerThatHasRestarted() {
+    var cluster = SimulatedCluster.startNodes(2, 1);
+    SimulatedNode follower = cluster.getNodes().getLast();
+    cluster.getFleet().addNode("zone-0");
+    cluster.waitUntilSettled();
+    LastingFault.BUCKET_HANGS.start(cluster.getFleet(), follower);
+    cluster.runFor(Duration.ofSeconds(15));
+    SimulatedNode owner = cluster.activateObject(OBJECT_ID);
+    SimulatedNode restarted = cluster.getNodesExcept(owner, follower).getFirst();
+    restarted.kill();
+    restarted.start();
+    cluster.runFor(Duration.ofSeconds(5));
+    Observation write = cluster.writeAndWaitForAck(OBJECT_ID, owner);
+    assertThat(cluster.getFollowers(owner)).contains(follower);
 
     cluster.crashNodeAndWipeDisk(owner);
 

@@ -21,6 +21,9 @@ public interface Cluster extends ClusterServices {
   /** Whether this node cannot serve, and so sends its clients away and claims no object. */
   boolean isWithdrawn();
 
+  /** Whether the bucket shows other nodes that this incarnation may own objects (R18). */
+  boolean mayOwnObjects();
+
   sealed interface Resolution {}
 
   record Active(Member owner) implements Resolution {}

@@ -41,9 +41,6 @@ public interface ClusterServices {
    */
   void findUploadedEndIfExpired(IncarnationId incarnation, Consumer<Optional<LogPoint>> callback);
 
-  /** Reads the lease, and reports {@link dev.tenure.core.cluster.lease.Lease#mayOwnObjects}. */
-  void checkMayOwnObjects(IncarnationId incarnation, Consumer<Boolean> callback);
-
   /** Looks for {@code objectKey} in the logs that are revoked and not drained, for up to 3 s. */
   void searchRevokedLogs(ObjectKey objectKey, Consumer<LogEvidence> callback);
 

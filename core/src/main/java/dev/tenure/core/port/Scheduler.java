@@ -17,6 +17,11 @@ public interface Scheduler {
   /** Returns the wall clock, which may jump. It stamps records and triggers alarms. */
   long getWallMillis();
 
+  /** Returns this machine's own wall clock, even if other clocks outvote it. */
+  default long getMachineMillis() {
+    return getWallMillis();
+  }
+
   Cancellable schedule(long delayNanos, Runnable task);
 
   /** Queues {@code task} for this loop. Any thread may call it, and tasks run in order. */

@@ -33,6 +33,7 @@ final class ShardCluster implements Cluster {
   private final List<ClusterListener> listeners = new ArrayList<>();
   private List<Member> members = List.of();
   private boolean isWithdrawn;
+  private boolean mayOwnObjects;
   private @Nullable ShardLog log;
 
   ShardCluster(Peer localPeer, Scheduler scheduler, LoopBound<ClusterServices> cluster) {
@@ -55,6 +56,10 @@ final class ShardCluster implements Cluster {
   void setMembers(List<Member> newMembers) {
     members = newMembers;
     notifyListeners(ClusterListener::handleMembersChanged);
+  }
+
+  void setMayOwnObjects(boolean isPermitted) {
+    mayOwnObjects = isPermitted;
   }
 
   void setWithdrawn(boolean isNowWithdrawn) {
@@ -84,6 +89,11 @@ final class ShardCluster implements Cluster {
   }
 
   @Override
+  public boolean mayOwnObjects() {
+    return mayOwnObjects;
+  }
+
+  @Override
   public boolean isWithdrawn() {
     return isWithdrawn;
   }
@@ -106,12 +116,6 @@ final class ShardCluster implements Cluster {
   @Override
   public void readSuccession(IncarnationId incarnation, Consumer<Succession> callback) {
     cluster.call(scheduler, (target, reply) -> target.readSuccession(incarnation, reply), callback);
-  }
-
-  @Override
-  public void checkMayOwnObjects(IncarnationId incarnation, Consumer<Boolean> callback) {
-    cluster.call(
-        scheduler, (target, reply) -> target.checkMayOwnObjects(incarnation, reply), callback);
   }
 
   @Override

@@ -100,6 +100,10 @@ public final class ShardSet implements LogConsumer {
     wasWithdrawn = isWithdrawn;
   }
 
+  public void setMayOwnObjects(boolean isPermitted) {
+    sendToAll(cluster -> cluster.setMayOwnObjects(isPermitted));
+  }
+
   public void notifyListeners(Consumer<ClusterListener> event) {
     sendToAll(cluster -> cluster.notifyListeners(event));
   }

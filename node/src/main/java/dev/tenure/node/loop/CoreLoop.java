@@ -287,6 +287,11 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
     return wallClock.getAsLong();
   }
 
+  @Override
+  public long getMachineMillis() {
+    return System.currentTimeMillis();
+  }
+
   /** Any thread may call this. */
   public void setWallClock(LongSupplier clock) {
     wallClock = clock;

@@ -22,8 +22,8 @@ public final class RestartsBesideBucketLoss {
           LastingFault.BUCKET_PUTS_FAIL,
           LastingFault.BUCKET_LISTS_FAIL);
 
-  /** A node has withdrawn, and has left the ensembles, this long after it has lost the bucket. */
-  private static final Duration REMOVAL_TIMEOUT = Duration.ofSeconds(10);
+  /** A node has withdrawn, and is revoked, this long after it has lost the bucket. */
+  private static final Duration WITHDRAWAL_TIMEOUT = Duration.ofSeconds(10);
 
   private final Fleet fleet;
   private final World world;
@@ -53,7 +53,9 @@ public final class RestartsBesideBucketLoss {
     world.countEvent("fault", "fault_restarts_beside_bucket_loss");
     Runnable endBucketLoss = fault.start(fleet, firstAffectedNode);
     boolean isEarly = world.drawChance(0.3);
-    fleet.runFor(isEarly ? Duration.ZERO : REMOVAL_TIMEOUT);
+    // The only other zone stays in the ensembles until commits need no second zone (R1).
+    Duration zoneTimeout = Duration.ofNanos(2 * fleet.getConfig().cluster().getRevocationNanos());
+    fleet.runFor(isEarly ? Duration.ZERO : WITHDRAWAL_TIMEOUT.plus(zoneTimeout));
     for (int count = world.getRandom().nextInt(1, 5); count > 0; count--) {
       fleet.runFor(Duration.ofNanos(world.drawNanos(1, 6000)));
       List<SimulatedNode> restarted =

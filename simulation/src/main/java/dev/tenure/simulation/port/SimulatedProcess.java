@@ -31,6 +31,7 @@ public final class SimulatedProcess implements Scheduler {
   private final List<SimulatedProcess> shardLoops = new ArrayList<>();
   private @Nullable SimulatedProcess runningLoop;
   private long wallOffsetMillis;
+  private long outvotedOffsetMillis;
   private double slowTurnRate;
   private boolean isAlive = true;
   private boolean isSuspended;
@@ -112,6 +113,11 @@ public final class SimulatedProcess implements Scheduler {
     wallOffsetMillis = offsetMillis;
   }
 
+  /** Sets how far the machine's own clock is ahead of the time that the node follows. */
+  public void setOutvotedOffsetMillis(long offsetMillis) {
+    outvotedOffsetMillis = offsetMillis;
+  }
+
   /** Sets the share of turns that block, and so leave the loop and complete later. */
   public void setSlowTurnRate(double rate) {
     slowTurnRate = rate;
@@ -158,6 +164,11 @@ public final class SimulatedProcess implements Scheduler {
   @Override
   public long getWallMillis() {
     return world.getWallMillis() + root.wallOffsetMillis;
+  }
+
+  @Override
+  public long getMachineMillis() {
+    return getWallMillis() + root.outvotedOffsetMillis;
   }
 
   @Override

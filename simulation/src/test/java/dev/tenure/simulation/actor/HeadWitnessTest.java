@@ -14,6 +14,7 @@ import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.core.storage.history.Manifest;
 import dev.tenure.core.storage.history.ObjectRepair;
 import dev.tenure.core.storage.history.WakeUpEntry;
+import dev.tenure.simulation.fault.LastingFault;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.objects.BucketAccess;
 import dev.tenure.simulation.port.BucketStore;
@@ -144,19 +145,43 @@ class HeadWitnessTest extends DamageFixture {
     assertThat(presentPosition(lost)).isEqualTo(409);
   }
 
-  @Test
-  void createsObjectsBesideANodeThatStaysCutOff() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void createsObjectsBesideANodeThatStaysCutOff(boolean isEarlierRelease) {
     SimulatedNode gateway = objects.fleet.getNodes().getFirst();
     List<Integer> isolated = List.of(objects.fleet.getNodes().getLast().getIndex());
     List<Integer> others = List.of(0, 1);
     objects.fleet.getNetwork().blockLinks(isolated, others);
     objects.fleet.getNetwork().blockLinks(others, isolated);
     objects.runFor(Duration.ofSeconds(20));
+    if (isEarlierRelease) {
+      deleteKeys("permits/");
+    }
 
     var answers = objects.submit(gateway, FIRST, "POST", "put a 1", "key", null);
     objects.runFor(Duration.ofSeconds(1));
 
     assertThat(answers).extracting(ObjectFleet.Answer::status).containsExactly(200);
+  }
+
+  @Test
+  void claimsNothingAfterAWithdrawalUntilItsPermitIsStored() {
+    SimulatedNode node = objects.fleet.getNodes().getLast();
+    LastingFault.BOTH_BLOCKED.start(objects.fleet, node);
+    objects.runFor(Duration.ofSeconds(20));
+    node.getBucketFaults().conflictingPrefix = "permits/";
+    objects.fleet.getNetwork().unblockLinks();
+    objects.waitUntil("the node has returned", node::isReady);
+
+    activateOn(node);
+    objects.runFor(Duration.ofSeconds(1));
+    assertThat(bucket.listKeys(HEAD_KEY)).isEmpty();
+    node.getBucketFaults().clear();
+    objects.runFor(Duration.ofSeconds(5));
+    activateOn(node);
+    objects.runFor(Duration.ofSeconds(1));
+
+    assertThat(objects.findResidentOwner(FIRST)).contains(node);
   }
 
   @Test

@@ -157,6 +157,29 @@ class LostHeadTest extends DamageFixture {
     assertThat(objects.readLossReports()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void createsNoSecondOwnerBesideAStalledOneThatHasOnlyRead(int format) {
+    StoredFormats.restartWithFormat(objects, format, format);
+    objects.post(FIRST, "put a 1");
+    restartNodes();
+    waitForDrain();
+    objects.runFor(Duration.ofSeconds(10));
+    SimulatedNode owner = objects.findOwner(FIRST);
+    SimulatedNode other = objects.fleet.addNode("zone-0");
+    objects.waitUntilSettled();
+    deleteKeys(HEAD_KEY, HeadWitness.PREFIX);
+    Runnable resume = owner.suspend(false);
+
+    objects.submit(other, FIRST, "POST", "put b 2", "key", null);
+    objects.runFor(Duration.ofSeconds(8));
+    assertThat(getBucket().listKeys(HEAD_KEY)).isEmpty();
+    resume.run();
+
+    objects.request(FIRST, "POST", "put b 2", "key", null);
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1 b=2");
+  }
+
   /** Only an earlier release creates a head beside a running owner. */
   @Test
   void ownerDeclaresTheLossAndYieldsIfAnotherNodeHasCreatedAHead() {

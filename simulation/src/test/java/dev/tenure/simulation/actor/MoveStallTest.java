@@ -13,6 +13,7 @@ import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.object.ownership.ActivationConfig;
 import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ServerFrame;
 import java.time.Duration;
@@ -91,6 +92,17 @@ class MoveStallTest {
     List<Integer> stalls = measureDrain(4, 4000);
 
     assertThat(stalls.get(stalls.size() / 2)).as("p50").isLessThan(125);
+    assertThat(stalls.get(stalls.size() * 9 / 10)).as("p90").isLessThan(250);
+    assertThat(stalls.getLast()).as("two requests of 240 ms").isLessThan(550);
+  }
+
+  /** A move waits for two writes, and one in twenty takes up to 240 ms. */
+  @Test
+  @ExpectedFailure(message = "the slowest stall")
+  void noMoveStallsForAQuarterOfASecond() {
+    openObjects(400, 0);
+
+    assertThat(measureDrain(20, 200).getLast()).as("the slowest stall").isLessThan(250);
   }
 
   /** With S3's latency, one request alone can take 240 ms, and would hide further round trips. */

@@ -130,6 +130,17 @@ class PinRetentionTest {
     assertThat(objects.get(FIRST, "read " + position).status()).isNotEqualTo(200);
   }
 
+  @Test
+  void keepsHistoryThatIsRecentByTheMachinesOutvotedClock() {
+    objects.fleet.getNodes().forEach(node -> node.getLoop().setOutvotedOffsetMillis(-600_000));
+    Position position = writeExpiredVersion();
+
+    causeCheckpoint();
+    objects.runFor(Duration.ofSeconds(10));
+
+    assertThat(objects.get(FIRST, "read " + position).body()).isEqualTo("approved");
+  }
+
   private void setWallOffset(Duration offset) {
     objects.fleet.getNodes().forEach(node -> node.getLoop().setWallOffsetMillis(offset.toMillis()));
   }

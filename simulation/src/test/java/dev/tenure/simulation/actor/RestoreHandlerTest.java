@@ -12,6 +12,7 @@ import dev.tenure.api.ObjectContext;
 import dev.tenure.api.Position;
 import dev.tenure.api.Restore;
 import dev.tenure.core.memory.MemoryBudget;
+import dev.tenure.core.object.actor.Application;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
@@ -47,6 +48,7 @@ class RestoreHandlerTest {
           new ObjectDefinition("test", 1, Restoring::new, null, null, OPTIONS));
   private final List<Restore> restores = new ArrayList<>();
   private String restoreScript = "append calls x";
+  private boolean isMigrationEndless;
 
   private final class Restoring extends ScriptedObject {
     Restoring(ObjectContext context) {
@@ -56,6 +58,13 @@ class RestoreHandlerTest {
     @Override
     public void onOpen(Connection connection) {
       connection.subscribe("title");
+    }
+
+    @Override
+    public void onMigrate(int fromVersion) {
+      if (isMigrationEndless) {
+        context.continueMigration();
+      }
     }
 
     @Override
@@ -145,7 +154,7 @@ class RestoreHandlerTest {
   }
 
   @Test
-  void servesNothingUntilTheHandlerHasSucceededForTheLastRestore() {
+  void servesNothingUntilTheHandlerHasSucceededForEachRestore() {
     Position first = fleet.post(FIRST, "put title first").position();
     Position second = fleet.post(FIRST, "put title second").position();
     restoreScript = "throw";
@@ -157,8 +166,25 @@ class RestoreHandlerTest {
     restoreScript = "append calls x";
     fleet.runFor(Duration.ofMinutes(1));
 
-    assertThat(restores).containsExactly(new Restore(second, second));
-    assertThat(fleet.get(FIRST, "get").body()).isEqualTo("calls=x title=second");
+    assertThat(restores).extracting(Restore::source).containsExactly(first, second);
+    assertThat(fleet.get(FIRST, "get").body()).isEqualTo("calls=xx title=second");
+  }
+
+  @Test
+  void undoesARestoreWhoseMigrationNeverEnds() {
+    Position old = fleet.post(FIRST, "put title old").position();
+    var definition = new ObjectDefinition("test", 2, Restoring::new, null, null, OPTIONS);
+    fleet.fleet.setApplicationFactory(_ -> Application.of(definition));
+    fleet.fleet.getNodes().forEach(SimulatedNode::kill);
+    fleet.fleet.getNodes().forEach(SimulatedNode::start);
+    Position migrated = fleet.post(FIRST, "put title new").position();
+    isMigrationEndless = true;
+    fleet.fleet.getNodes().forEach(node -> node.getLoop().setSlowTurnRate(0.01));
+    restoreState(old);
+
+    restoreState(migrated);
+
+    assertThat(fleet.get(FIRST, "get").body()).isEqualTo("calls=xx title=new");
   }
 
   @Test

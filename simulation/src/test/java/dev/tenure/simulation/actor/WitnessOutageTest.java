@@ -12,7 +12,6 @@ import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.fleet.SimulationConfigs;
 import dev.tenure.simulation.port.BucketFaults;
-import dev.tenure.wire.FormatVersion;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +52,7 @@ class WitnessOutageTest extends DamageFixture {
     nodes.forEach(node -> node.getBucketFaults().conflictingPrefix = HeadWitness.PREFIX);
     assertThat(objects.post(FIRST, "put b 2").status()).isEqualTo(200);
 
-    changeOwner(change, format);
+    changeOwner(change);
     if (isBucketDown) {
       nodes.forEach(node -> node.getBucketFaults().outage = BucketFaults.Outage.HANG);
     }
@@ -99,8 +98,8 @@ class WitnessOutageTest extends DamageFixture {
     assertThat(ids).map(id -> objects.get(id, "get").body()).containsOnly("a=2");
   }
 
-  /** Returns once the head has a new epoch, which only an heir can have started. */
-  private void changeOwner(Change change, int format) {
+  /** Returns once the head has a new epoch, which cannot start. */
+  private void changeOwner(Change change) {
     SimulatedNode owner = objects.findOwner(FIRST);
     long epoch = objects.readHead(FIRST).epoch();
     switch (change) {
@@ -110,16 +109,14 @@ class WitnessOutageTest extends DamageFixture {
       case MOVE, FAILURE_AFTER_MOVE -> owner.shutDown(() -> {});
       case FAILOVER, FAILURE_AFTER_FAILOVER -> {
         owner.kill();
-        objects.runFor(Duration.ofMillis(500));
+        // Any heirs have then finished, and the drain has not started.
+        objects.runFor(Duration.ofMillis(2500));
         objects.submit(FIRST, "GET", "get", null, null);
       }
     }
     objects.waitUntil("the epoch has risen", () -> objects.readHead(FIRST).epoch() > epoch);
     objects.runFor(Duration.ofMillis(200));
-    boolean hasHeir =
-        format >= FormatVersion.SUCCESSION
-            && (change == Change.FAILOVER || change == Change.FAILURE_AFTER_FAILOVER);
-    assertThat(objects.findResidentOwner(FIRST).isPresent()).isEqualTo(hasHeir);
+    assertThat(objects.findResidentOwner(FIRST)).isEmpty();
     if (change == Change.FAILURE_AFTER_MOVE || change == Change.FAILURE_AFTER_FAILOVER) {
       objects.fleet.getReadyNodes().stream()
           .filter(node -> node.getLogStatus().incarnation().equals(objects.readHead(FIRST).owner()))

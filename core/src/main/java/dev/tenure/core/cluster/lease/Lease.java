@@ -132,14 +132,6 @@ public record Lease(
     return ensemble.stream().mapToLong(Copy::syncedEnd).reduce(uploaded.offset(), Math::max);
   }
 
-  /**
-   * Whether the incarnation has been able to claim an object. One that has been withdrawn since its
-   * start permits no heirs. Before format 5 none does, and only its writes show a claim.
-   */
-  public boolean mayOwnObjects() {
-    return succession != null || getCommittedEndBound() > 0;
-  }
-
   /** Whether the copy with {@code copyId} is in the ensemble, or may still join it. */
   public boolean dependsOn(long copyId) {
     return (state == State.ACTIVE && (copyId > settledCopyId || copyId == OWNER_COPY_ID))

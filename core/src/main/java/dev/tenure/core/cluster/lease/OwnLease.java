@@ -99,10 +99,9 @@ public final class OwnLease {
                 });
   }
 
-  /** States that the incarnation may own objects, and that its log has every stop record (R23). */
+  /** States from the next version on that the log has every stop record (R23). */
   public void permitHeirs() {
     permitsHeirs = true;
-    renew();
   }
 
   public void renewIfOlderThan(long nanos) {

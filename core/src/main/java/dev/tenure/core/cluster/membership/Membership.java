@@ -191,11 +191,6 @@ public final class Membership {
         && context.getNowNanos() - authorizationStartNanos.getFirst() > duration.toNanos();
   }
 
-  /** Whether the current listing has taken longer than {@code durationNanos}. */
-  public boolean isListingSlowerThan(long durationNanos) {
-    return listing && context.getNowNanos() - lastListStartNanos > durationNanos;
-  }
-
   /** Lists again unless the last listing started less than {@code maxAgeNanos} ago. */
   public void refreshIfOlderThan(long maxAgeNanos) {
     if (!listing && context.getNowNanos() - lastListStartNanos >= maxAgeNanos) {
@@ -204,7 +199,7 @@ public final class Membership {
   }
 
   /** Runs {@code onListed} after a listing that starts after this call. */
-  private void refresh(Runnable onListed) {
+  public void refresh(Runnable onListed) {
     nextListingCallbacks.add(onListed);
     refreshRequested = true;
     if (!listing) {

@@ -8,6 +8,7 @@ import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.lease.LeaseDirectory.Observation;
 import dev.tenure.core.cluster.lease.StoredLease;
 import dev.tenure.core.cluster.membership.MemberKeys;
+import dev.tenure.core.cluster.membership.OwnershipPermit;
 import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.model.Countdown;
@@ -165,7 +166,11 @@ final class LogDrain {
         && context.membership().isSecondZone(lease.owner().zone())) {
       onDone.run();
     } else {
-      cluster.cleanupBucket().delete(MemberKeys.getKey(lease.getMember()), onDone);
+      cluster
+          .cleanupBucket()
+          .delete(
+              OwnershipPermit.getKey(lease.incarnation()),
+              () -> cluster.cleanupBucket().delete(MemberKeys.getKey(lease.getMember()), onDone));
     }
   }
 

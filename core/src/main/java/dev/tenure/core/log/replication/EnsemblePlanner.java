@@ -102,9 +102,15 @@ final class EnsemblePlanner {
         .forEach(remote -> candidates.add(remote.getPeer()));
     preferred.stream().filter(this::isSpare).forEach(candidates::add);
     getRemotes(ensemble.getCurrent())
-        .filter(remote -> remote.getHealth() != Health.FAILED)
+        .filter(remote -> remote.getHealth() == Health.HEALTHY || remote.getHealth() == Health.SLOW)
         .forEach(remote -> candidates.add(remote.getPeer()));
     listSlowSpares().stream().filter(this::isSpare).forEach(candidates::add);
+    if (!canCommitOnDisks(selectFollowers(candidates))) {
+      // Without them, a bucket outage that has reached them first would stop all commits.
+      getRemotes(ensemble.getCurrent())
+          .filter(remote -> remote.getHealth() == Health.UNLISTED)
+          .forEach(remote -> candidates.add(remote.getPeer()));
+    }
     var target = new ArrayList<Replica>();
     for (Peer peer : selectFollowers(candidates)) {
       target.add(
@@ -145,6 +151,11 @@ final class EnsemblePlanner {
         && rankedMembers.stream().noneMatch(member -> isInOtherZone(member.peer()))) {
       membership.refreshIfOlderThan(ZONE_RETRY_NANOS);
     }
+  }
+
+  private boolean canCommitOnDisks(List<Peer> followers) {
+    return followers.stream()
+        .anyMatch(peer -> isInOtherZone(peer) || !membership.mayHaveOtherZone());
   }
 
   private boolean isInOtherZone(Peer peer) {
@@ -196,7 +207,7 @@ final class EnsemblePlanner {
   private boolean blocksChange(RemoteReplica remote) {
     Health health = remote.getHealth();
     return health == Health.FAILED
-        || (health == Health.SLOW && !ensemble.getCurrent().contains(remote));
+        || (health != Health.HEALTHY && !ensemble.getCurrent().contains(remote));
   }
 
   private void excludeUnhealthyFollowers(long nowNanos) {

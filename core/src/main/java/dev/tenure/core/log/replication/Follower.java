@@ -40,7 +40,6 @@ public final class Follower {
   private final Map<IncarnationId, FollowedLog> logs = new LinkedHashMap<>();
   private final ByteWriter ackWriter = new ByteWriter();
   private boolean leaving;
-  private boolean lacksBucket;
   private long activeLogCount = 1;
 
   public Follower(ClusterContext context, CopyStore copies) {
@@ -55,22 +54,6 @@ public final class Follower {
   public void leaveEnsembles() {
     leaving = true;
     logs.values().forEach(log -> sendAck(log, Status.ACCEPTED));
-  }
-
-  /**
-   * A node without the bucket cannot authorize a recoverer that starts later, so it acts like a
-   * leaving one meanwhile (R6).
-   */
-  public void setLacksBucket(boolean isLacking) {
-    boolean hasChanged = isLacking != lacksBucket;
-    lacksBucket = isLacking;
-    if (hasChanged) {
-      logs.values().forEach(log -> sendAck(log, Status.ACCEPTED));
-    }
-  }
-
-  private boolean isLeaving() {
-    return leaving || lacksBucket;
   }
 
   public void forgetDroppedCopies() {
@@ -93,7 +76,7 @@ public final class Follower {
     }
     FollowedLog log = logs.get(append.incarnation());
     if (append.openCopyId() > (log == null ? 0 : log.copy.getCopyId())) {
-      if (isLeaving() || copies.isDiskFailing()) {
+      if (leaving || copies.isDiskFailing()) {
         sendRejection(owner, append, Status.REFUSED);
         return;
       }
@@ -175,7 +158,7 @@ public final class Follower {
               copy.getIncarnation(),
               copy.getCopyId(),
               copies.isSealed(copy.getIncarnation()) ? Status.SEALED : status,
-              isLeaving(),
+              leaving,
               copy.getEndOffset(),
               copy.getSyncedEnd(),
               log.barrier,
@@ -193,7 +176,7 @@ public final class Follower {
             append.incarnation(),
             append.openCopyId(),
             status,
-            isLeaving(),
+            leaving,
             0,
             0,
             0,

@@ -35,7 +35,9 @@ final class RemoteReplica implements Replica {
     HEALTHY,
     /** Always more than a tick behind; it is replaced if there is a spare. */
     SLOW,
-    /** Dead, stalled, refusing, leaving or no member; it is removed even without a spare. */
+    /** No member any more, for lack of the bucket; it stays only if commits need its disk. */
+    UNLISTED,
+    /** Dead, stalled, refusing or leaving; it is removed even without a spare. */
     FAILED
   }
 
@@ -71,6 +73,7 @@ final class RemoteReplica implements Replica {
   private boolean isReadingEvicted;
   private boolean opened;
   private boolean refusing;
+  private boolean isUnlisted;
   private boolean probeDue = true;
 
   /** The copy starts at {@code startOffset}; everything below it is in the bucket. */
@@ -256,8 +259,9 @@ final class RemoteReplica implements Replica {
   void checkMembership(Membership membership) {
     if (membership.hasActiveMember(peer.diskId())) {
       lastMemberNanos = context.getNowNanos();
+      isUnlisted = false;
     } else if (membership.getListedNanos() - lastMemberNanos > REJOIN_TIMEOUT_NANOS) {
-      refusing = true;
+      isUnlisted = true;
     } else if (context.getNowNanos() - lastMemberNanos > REJOIN_TIMEOUT_NANOS) {
       membership.refreshIfOlderThan(REJOIN_TIMEOUT_NANOS / 2);
     }
@@ -279,6 +283,8 @@ final class RemoteReplica implements Replica {
         || detector.isLost(watch, LOST_TIMEOUT_COUNT)
         || detector.hasTimedOut(nowNanos - lastProgressNanos, STALLED_TIMEOUT_COUNT)) {
       return Health.FAILED;
+    } else if (isUnlisted) {
+      return Health.UNLISTED;
     }
     return detector.hasTimedOut(nowNanos - lastCurrentNanos, SLOW_TIMEOUT_COUNT)
         ? Health.SLOW

@@ -53,7 +53,7 @@ public final class ObjectCommands<R extends ResidentObject> {
     this.host = host;
     this.router = new CommandRouter<>(host, directory, objectFinder, this::runCommand);
     this.editRunner = new EditRunner<>(router);
-    this.restores = new RestoreCommands<>(router, editRunner);
+    this.restores = new RestoreCommands<>(host.scheduler(), router, editRunner);
     this.deletions = new DeletionCommands<>(host, router, objectFinder, onLostHead);
     this.purges = new PurgeCommands<>(host, router);
     this.salvage = new SalvageCommands<>(host, router, editRunner, this::activateObject);

@@ -8,11 +8,13 @@ import dev.tenure.core.object.lifecycle.ObjectCommand.Result;
 import dev.tenure.core.object.ownership.ClaimedObject;
 import dev.tenure.core.object.ownership.ResidentObject;
 import dev.tenure.core.object.ownership.RestoreEdit;
+import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.history.RestoredState;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -22,10 +24,15 @@ import java.util.function.LongSupplier;
  * <p>Thread: the object's shard.
  */
 final class RestoreCommands<R extends ResidentObject> {
+  /** The restore may be meant to undo one whose migration or handler never ends. */
+  private static final long HANDLER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final Scheduler scheduler;
   private final CommandRouter<R> router;
   private final EditRunner<R> editRunner;
 
-  RestoreCommands(CommandRouter<R> router, EditRunner<R> editRunner) {
+  RestoreCommands(Scheduler scheduler, CommandRouter<R> router, EditRunner<R> editRunner) {
+    this.scheduler = scheduler;
     this.router = router;
     this.editRunner = editRunner;
   }
@@ -35,11 +42,15 @@ final class RestoreCommands<R extends ResidentObject> {
       HistoryPoint point,
       LongSupplier deadline,
       Consumer<Result> callback) {
-    // The handler of an earlier restore must run on the state of that restore.
+    // The handler of an earlier restore runs on its own state, unless it is defective.
     var isReported = new Pending<Boolean>();
-    object.getResident().reportPendingRestore(() -> isReported.complete(true));
+    if (object.isHibernating()) {
+      isReported.complete(false);
+    } else {
+      object.getResident().reportPendingRestore(() -> isReported.complete(true));
+    }
     if (!isReported.isComplete()) {
-      object.awaitEnding(_ -> isReported.complete(false));
+      scheduler.schedule(HANDLER_TIMEOUT_NANOS, () -> isReported.complete(false));
     }
     isReported.await(
         _ ->
@@ -55,14 +66,18 @@ final class RestoreCommands<R extends ResidentObject> {
       Consumer<Result> callback) {
     if (result instanceof Failure<RestoredState> failure && !object.canRetryWithoutState(failure)) {
       callback.accept(toResult(failure));
-    } else if (result instanceof Success<RestoredState>(RestoredState old)
-        && object.findSchemaRefusal(old) instanceof Failure<?> refusal) {
-      old.reservation().release();
-      callback.accept(toResult(refusal));
-    } else {
-      editRunner.prepareStop(
-          object, deadline, () -> finishRestore(object, point, result, deadline, callback));
+      return;
     }
+    if (result instanceof Success<RestoredState>(RestoredState old)) {
+      Failure<?> refusal = object.findSchemaRefusal(old);
+      if (refusal != null) {
+        old.reservation().release();
+        callback.accept(toResult(refusal));
+        return;
+      }
+    }
+    editRunner.prepareStop(
+        object, deadline, () -> finishRestore(object, point, result, deadline, callback));
   }
 
   private void finishRestore(

@@ -67,7 +67,7 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
       this(
           state.getSystemValue(LifecycleMarks.DELETED) != null,
           PurgeMarks.getRequest(state),
-          new RestoreEdit.DroppedState(state, state.getSchemaVersion()));
+          new RestoreEdit.DroppedState(state));
     }
   }
 

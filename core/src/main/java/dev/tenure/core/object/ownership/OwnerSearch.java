@@ -1,6 +1,7 @@
 package dev.tenure.core.object.ownership;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.core.cluster.membership.OwnershipPermit;
 import dev.tenure.core.model.Address;
 import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.Member;
@@ -19,6 +20,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -63,6 +65,7 @@ public final class OwnerSearch {
 
   private final HostContext<?> host;
 
+  private final Set<Member> permittedPeers = new HashSet<>();
   private long windowStartNanos;
   private int callCount;
 
@@ -133,7 +136,7 @@ public final class OwnerSearch {
 
   /**
    * Finds the peer that runs an object which is probably new. It waits until each peer has answered
-   * or is revoked, apart from those whose lease shows that they hold no object.
+   * or is revoked, apart from those whose permit shows that they hold no object.
    */
   void findOwnerWithoutWitness(ObjectId objectId, Consumer<Finding> callback) {
     var finding = new Pending<Finding>();
@@ -261,13 +264,17 @@ public final class OwnerSearch {
 
   private void askPossibleOwner(
       ObjectId objectId, Member member, Runnable onSlow, Consumer<Answer> callback) {
-    Consumer<Boolean> onLease =
-        mayOwnObjects -> {
+    Consumer<OwnershipPermit.State> onPermit =
+        permit -> {
           onSlow.run();
-          if (mayOwnObjects) {
-            askOnAnyPath(host, objectId, member, callback);
-          } else {
-            callback.accept(Answer.NOT_OWNER);
+          switch (permit) {
+            case WITHHELD -> callback.accept(Answer.NOT_OWNER);
+            case GRANTED -> {
+              permittedPeers.retainAll(host.cluster().getMembers());
+              permittedPeers.add(member);
+              askOnAnyPath(host, objectId, member, callback);
+            }
+            case ABSENT -> askEarlierRelease(objectId, member, callback);
           }
         };
     askDirectly(
@@ -275,12 +282,28 @@ public final class OwnerSearch {
         member,
         true,
         answer -> {
-          if (answer == Answer.SILENT) {
-            host.cluster().checkMayOwnObjects(member.incarnation(), onLease);
-          } else {
+          if (answer != Answer.SILENT) {
             callback.accept(answer);
+          } else if (permittedPeers.contains(member)) {
+            onSlow.run();
+            askOnAnyPath(host, objectId, member, callback);
+          } else {
+            OwnershipPermit.read(host.node().objectBucket(), member.incarnation(), onPermit);
           }
         });
+  }
+
+  /** Nothing shows that such a member has withdrawn, so it is skipped if it seems cut off. */
+  private void askEarlierRelease(ObjectId objectId, Member member, Consumer<Answer> callback) {
+    if (host.placement().mayBeCutOff(member)) {
+      callback.accept(Answer.NOT_OWNER);
+    } else {
+      askOnAnyPath(
+          host,
+          objectId,
+          member,
+          answer -> callback.accept(answer == Answer.SILENT ? Answer.NOT_OWNER : answer));
+    }
   }
 
   private static void askOnAnyPath(

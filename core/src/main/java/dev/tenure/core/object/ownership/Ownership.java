@@ -190,7 +190,10 @@ public final class Ownership<R extends ResidentObject> {
 
   /** Whether this node claims objects, memory aside. */
   public boolean isAccepting() {
-    return !isEnded && !isDraining && !host.cluster().isWithdrawn();
+    return !isEnded
+        && !isDraining
+        && !host.cluster().isWithdrawn()
+        && host.cluster().mayOwnObjects();
   }
 
   /** Whether this node may claim an object that needs {@code addedBytes} of memory. */

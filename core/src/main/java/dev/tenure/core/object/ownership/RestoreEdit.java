@@ -14,6 +14,7 @@ import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.history.RestoreMarks;
 import dev.tenure.core.storage.history.RestoreNotices;
 import dev.tenure.core.storage.state.Entry;
+import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.OperationBatch;
 import dev.tenure.core.storage.state.StateSnapshot;
@@ -40,10 +41,9 @@ import org.jspecify.annotations.Nullable;
 public record RestoreEdit(StateSnapshot target, TypeOptions options, @Nullable DroppedState dropped)
     implements StateEdit {
   /** What the edit needs of a state that is no longer in memory. */
-  public record DroppedState(
-      int schemaVersion, boolean hasPartialCopy, List<Restore> pendingRestores) {
-    DroppedState(StateView state, int schemaVersion) {
-      this(schemaVersion, CopyMarks.hasPartialCopy(state), RestoreNotices.listPending(state));
+  public record DroppedState(int schemaVersion, boolean hasPartialCopy) {
+    DroppedState(ObjectState state) {
+      this(state.getSchemaVersion(), CopyMarks.hasPartialCopy(state));
     }
   }
 
@@ -65,12 +65,9 @@ public record RestoreEdit(StateSnapshot target, TypeOptions options, @Nullable D
         selectSchemaVersion(dropped == null ? current.getSchemaVersion() : dropped.schemaVersion());
     marks.add(keepsSchemaVersion() ? SystemKeys.NO_CHANGE : createMigrationMark());
     if (options.handlesRestore()) {
-      marks.addAll(
-          RestoreNotices.createReplacement(
-              dropped == null ? RestoreNotices.listPending(current) : dropped.pendingRestores(),
-              new Restore(target.getPosition(), current.getPosition())));
+      marks.add(
+          RestoreNotices.createAddition(new Restore(target.getPosition(), current.getPosition())));
     }
-
     List<Operation> clearing =
         dropped == null ? StateEdit.listRollback(current) : listRangeDeletions(dropped);
     Stream<Operation> operations =

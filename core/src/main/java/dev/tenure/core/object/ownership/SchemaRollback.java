@@ -111,10 +111,7 @@ public record SchemaRollback(
                 refuseRestore("has deleted itself");
               } else {
                 readTarget(
-                    base,
-                    history,
-                    new RestoreEdit.DroppedState(current, current.getSchemaVersion()),
-                    current.getTimeMillis());
+                    base, history, new RestoreEdit.DroppedState(current), current.getTimeMillis());
               }
             }));
   }

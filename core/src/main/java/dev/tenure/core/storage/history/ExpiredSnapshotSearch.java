@@ -3,6 +3,7 @@ package dev.tenure.core.storage.history;
 import static dev.tenure.core.storage.history.HistoryResult.chain;
 
 import dev.tenure.core.port.Bucket;
+import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import java.time.Duration;
 import java.util.List;
@@ -22,7 +23,10 @@ public record ExpiredSnapshotSearch(HistoryStore store, History history, Duratio
   private static final long TOLERANCE_MILLIS = 60_000;
 
   public void findSnapshot(Consumer<HistoryResult<Optional<SnapshotRef>>> callback) {
-    long timeMillis = store.getScheduler().getWallMillis() - retention.toMillis();
+    // A single node follows the store, whose clock would then be the only evidence.
+    Scheduler scheduler = store.getScheduler();
+    long timeMillis =
+        Math.min(scheduler.getWallMillis(), scheduler.getMachineMillis()) - retention.toMillis();
     findCandidate(
         timeMillis,
         callback,

@@ -1,6 +1,5 @@
 package dev.tenure.core.storage.history;
 
-import dev.tenure.api.Position;
 import dev.tenure.api.Restore;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.StateView;
@@ -9,7 +8,6 @@ import dev.tenure.wire.ByteWriter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,27 +30,12 @@ public final class RestoreNotices {
   }
 
   public static @Nullable Restore findOldest(StateView state) {
-    List<Restore> pending = listPending(state);
-    return pending.isEmpty() ? null : pending.getFirst();
-  }
-
-  public static List<Restore> listPending(StateView state) {
-    return state.listSystemKeys(KEY_PREFIX).stream()
-        .map(key -> new ByteReader(Objects.requireNonNull(state.getSystemValue(key))))
-        .map(reader -> new Restore(reader.readPosition(), reader.readPosition()))
-        .toList();
-  }
-
-  /**
-   * Adds the notice of {@code restore} in place of {@code pending}, whose states it removes. The
-   * application has last seen the state before the first of them.
-   */
-  public static List<Operation> createReplacement(List<Restore> pending, Restore restore) {
-    Position previous = pending.isEmpty() ? restore.previous() : pending.getFirst().previous();
-    return Stream.concat(
-            pending.stream().skip(1).map(RestoreNotices::createRemoval),
-            Stream.of(createAddition(new Restore(restore.source(), previous))))
-        .toList();
+    List<String> keys = state.listSystemKeys(KEY_PREFIX);
+    if (keys.isEmpty()) {
+      return null;
+    }
+    var reader = new ByteReader(Objects.requireNonNull(state.getSystemValue(keys.getFirst())));
+    return new Restore(reader.readPosition(), reader.readPosition());
   }
 
   public static boolean isAddition(Operation operation) {

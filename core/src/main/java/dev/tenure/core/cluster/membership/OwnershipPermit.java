@@ -1,0 +1,96 @@
+package dev.tenure.core.cluster.membership;
+
+import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.bucket.ConditionalWriter;
+import dev.tenure.core.bucket.Json;
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.port.Bucket;
+import dev.tenure.wire.MalformedDataException;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An incarnation's statement in the bucket of whether it may own objects. A node that cannot reach
+ * it reads this before it opens a name without a witness (R18).
+ *
+ * <p>Invariant: the key precedes the member key, and changes only from withheld to granted. No
+ * object is accepted before the grant is stored. Thread: the log's loop, except for {@link #read}.
+ */
+public final class OwnershipPermit {
+  public enum State {
+    /** The incarnation has been withdrawn since its start. */
+    WITHHELD,
+    GRANTED,
+    /** The incarnation is of release 0.3.0 or earlier. */
+    ABSENT
+  }
+
+  private record Body(boolean mayOwnObjects) {}
+
+  private final BucketClient bucket;
+  private final String key;
+  private @Nullable String etag;
+  private boolean isWriting;
+  private boolean isGranted;
+
+  public OwnershipPermit(BucketClient bucket, IncarnationId incarnation) {
+    this.bucket = bucket;
+    this.key = getKey(incarnation);
+  }
+
+  public static String getKey(IncarnationId incarnation) {
+    return "permits/" + incarnation;
+  }
+
+  public static void read(
+      BucketClient bucket, IncarnationId incarnation, Consumer<State> callback) {
+    String key = getKey(incarnation);
+    bucket.get(key, found -> callback.accept(decode(key, found)));
+  }
+
+  public boolean isGranted() {
+    return isGranted;
+  }
+
+  /** Does nothing during another write, or after the grant. */
+  public void write(boolean mayOwnObjects, Runnable onStored) {
+    if (isWriting || isGranted) {
+      return;
+    }
+    isWriting = true;
+    new ConditionalWriter(bucket)
+        .writeOrRecreate(
+            key,
+            etag,
+            Json.encode(new Body(mayOwnObjects)),
+            () -> {},
+            outcome -> {
+              isWriting = false;
+              switch (outcome) {
+                case ConditionalWriter.Applied(String appliedEtag) -> {
+                  etag = appliedEtag;
+                  isGranted = mayOwnObjects;
+                  onStored.run();
+                }
+                case ConditionalWriter.Superseded(Bucket.Found current) -> {
+                  etag = current.etag();
+                  write(mayOwnObjects, onStored);
+                }
+              }
+            });
+  }
+
+  private static State decode(String key, Optional<Bucket.Found> found) {
+    if (found.isEmpty()) {
+      return State.ABSENT;
+    }
+    try {
+      return Json.decode(key, found.get().body(), Body.class).mayOwnObjects()
+          ? State.GRANTED
+          : State.WITHHELD;
+    } catch (MalformedDataException _) {
+      return State.GRANTED;
+    }
+  }
+}
