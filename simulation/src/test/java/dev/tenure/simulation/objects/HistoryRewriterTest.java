@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Position;
 import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryCollector;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryResult;
@@ -80,6 +81,8 @@ class HistoryRewriterTest {
     Manifest truncated =
         model.access.read(callback -> createRewriter(model).truncateAfter(lastSequence, callback));
     Head head = model.stored.head();
+    // Backups and restores store a truncated head only where no witness names the later writes.
+    model.access.delete(HeadWitness.PREFIX + KEY);
     replaceHead(model, head.advance(truncated, 0).withNewEpoch(head.id(), null, 0));
 
     checkStates(model, firstSequence, lastSequence);
