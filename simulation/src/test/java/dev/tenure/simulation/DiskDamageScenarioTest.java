@@ -20,11 +20,23 @@ import org.junit.jupiter.api.Test;
 class DiskDamageScenarioTest {
   private static final ObjectId OBJECT_ID = Ledger.getObjectId(0);
 
-  private final SimulatedCluster cluster = SimulatedCluster.startNodes(3, 1);
-  private final SimulatedNode owner = cluster.activateObject(OBJECT_ID);
-  private final SimulatedNode follower = cluster.getFollowers(owner).getFirst();
-  private final SimulatedNode laggingFollower = cluster.getFollowers(owner).getLast();
-  private final Volume journal = follower.getDirectory().getJournal();
+  private SimulatedCluster cluster;
+  private SimulatedNode owner;
+  private SimulatedNode follower;
+  private SimulatedNode laggingFollower;
+  private Volume journal;
+
+  DiskDamageScenarioTest() {
+    startCluster(1);
+  }
+
+  private void startCluster(long seed) {
+    cluster = SimulatedCluster.startNodes(3, seed);
+    owner = cluster.activateObject(OBJECT_ID);
+    follower = cluster.getFollowers(owner).getFirst();
+    laggingFollower = cluster.getFollowers(owner).getLast();
+    journal = follower.getDirectory().getJournal();
+  }
 
   @Test
   void copyWithADamagedLastWriteDoesNotVote() {
@@ -53,6 +65,14 @@ class DiskDamageScenarioTest {
 
   @Test
   void returningDiskDeclaresAndSalvagesItsLastWriteAfterARollback() {
+    // An unsynced commit mark survives the power loss with a probability of one half.
+    for (int seed = 1; seed <= 8; seed++) {
+      startCluster(seed);
+      checkSalvageAfterRollback();
+    }
+  }
+
+  private void checkSalvageAfterRollback() {
     Map<String, byte[]> backup = journal.copyFiles();
     Volume ownerJournal = owner.getDirectory().getJournal();
     // A confirmation that did not wait for the owner's mark would precede that sync.
