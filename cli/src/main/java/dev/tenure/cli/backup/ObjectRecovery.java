@@ -70,7 +70,7 @@ final class ObjectRecovery {
   private final BucketSession source;
   private final BucketSession target;
   private final ObjectId id;
-  private final boolean replacesWrites;
+  private final Replacement replacement;
   private final ObjectKey key;
   private final long startNanos = CommandEnvironment.getCurrent().getMonotonicNanos();
   private final HistoryConfig config = HistoryConfig.createDefault();
@@ -80,8 +80,8 @@ final class ObjectRecovery {
   private Optional<WakeUpEntry> wakeUp = Optional.empty();
 
   ObjectRecovery(
-      StoredGeneration generation, BucketSession target, ObjectId id, boolean replacesWrites) {
-    this.replacesWrites = replacesWrites;
+      StoredGeneration generation, BucketSession target, ObjectId id, Replacement replacement) {
+    this.replacement = replacement;
     this.generation = generation;
     this.staging = new HistoryStaging(generation.getSession());
     this.source = staging.getSession();
@@ -231,7 +231,8 @@ final class ObjectRecovery {
   private Occupant waitForRelease(CreationBatch batch, @Nullable AdminClient admin) {
     CommandEnvironment environment = CommandEnvironment.getCurrent();
     Occupant found = findOccupant(batch);
-    if (found instanceof Written && isOpen(batch.getInstaller().owners(), found)) {
+    if ((admin != null || found instanceof Written)
+        && isOpen(batch.getInstaller().owners(), found)) {
       requestRelease(admin);
     }
     while (isOpen(batch.getInstaller().owners(), found)
@@ -262,7 +263,7 @@ final class ObjectRecovery {
     return switch (found) {
       case Busy(OwnerResolver.Owned(HeadStatus.Intact status, _)) ->
           status.stored().head().owner() != null;
-      case Written(HeadStatus.Intact status) when replacesWrites ->
+      case Written(HeadStatus.Intact status) when replacement != Replacement.NONE ->
           target.<OwnerResolver.Resolution>read(callback -> owners.resolveOwner(key, callback))
               instanceof OwnerResolver.Owned;
       default -> false;
@@ -271,13 +272,15 @@ final class ObjectRecovery {
 
   /** Salvage keeps only records, and a purge or a retention may have removed them. */
   private void checkLaterSnapshot(HeadInstaller installer, Target vacant, Head backedUp) {
-    if (!replacesWrites
-        && vacant.status() instanceof HeadStatus.Damaged
+    boolean isDamaged = vacant.status() instanceof HeadStatus.Damaged;
+    if (replacement != Replacement.WITH_LOSS
+        && (isDamaged || vacant.replacesWrites())
         && target.<Boolean>await(
             callback ->
                 installer.findLaterSnapshot(vacant, backedUp.getLastPosition(), callback))) {
       throw new BucketSession.HistoryException(
-          "is damaged in the cluster, and has a later state there that a recovery cannot keep; run 'tenure repair', or give it up with --replace");
+          "has a later state in the cluster that salvage cannot keep, because its records are purged, expired or imported; run 'tenure %s', or give it up with --replace --accept-loss"
+              .formatted(isDamaged ? "repair" : "export"));
     }
   }
 
@@ -290,7 +293,7 @@ final class ObjectRecovery {
       return found;
     }
     Head head = status.stored().head();
-    if (replacesWrites) {
+    if (replacement != Replacement.NONE) {
       return new Vacant(
           target
               .<Target>read(callback -> installer.prepareTarget(key, id, callback))

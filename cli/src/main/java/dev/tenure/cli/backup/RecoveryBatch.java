@@ -44,14 +44,14 @@ final class RecoveryBatch {
 
   private final BucketSession target;
   private final ObjectScan scan;
-  private final boolean replacesWrites;
+  private final Replacement replacement;
   private final @Nullable AdminClient admin;
   private final Map<RecoveredObject, ObjectRecovery> recoveries = new LinkedHashMap<>();
 
   RecoveryBatch(
-      BucketSession target, ObjectScan scan, boolean replacesWrites, @Nullable AdminClient admin) {
+      BucketSession target, ObjectScan scan, Replacement replacement, @Nullable AdminClient admin) {
     this.admin = admin;
-    this.replacesWrites = replacesWrites;
+    this.replacement = replacement;
     this.target = target;
     this.scan = scan;
   }
@@ -167,7 +167,7 @@ final class RecoveryBatch {
     if (item == null || item.position().sequence() == 0) {
       return false;
     }
-    var recovery = new ObjectRecovery(stored, target, id, replacesWrites);
+    var recovery = new ObjectRecovery(stored, target, id, replacement);
     Position position = recovery.selectPosition().orElse(null);
     if (position == null) {
       return false;

@@ -72,6 +72,11 @@ public final class RestoreBackupCommand implements Callable<Integer> {
   private boolean replacesWrites;
 
   @Option(
+      names = "--accept-loss",
+      description = "With --replace, give up a later state that salvage cannot keep.")
+  private boolean acceptsLoss;
+
+  @Option(
       names = "--admin-url",
       paramLabel = "URL",
       description =
@@ -84,6 +89,9 @@ public final class RestoreBackupCommand implements Callable<Integer> {
   public Integer call() {
     if (replacesWrites && ids.isEmpty()) {
       throw new IllegalArgumentException("--replace needs a TYPE/NAME");
+    }
+    if (acceptsLoss && !replacesWrites) {
+      throw new IllegalArgumentException("--accept-loss needs --replace");
     }
     S3Config targetConfig = bucket.toConfig();
     S3Config backupConfig = backupBucket.toConfig(targetConfig);
@@ -139,6 +147,13 @@ public final class RestoreBackupCommand implements Callable<Integer> {
     return Sha256.computeDigest(writer.toByteArray());
   }
 
+  private Replacement getReplacement() {
+    if (!replacesWrites) {
+      return Replacement.NONE;
+    }
+    return acceptsLoss ? Replacement.WITH_LOSS : Replacement.WITH_SALVAGE;
+  }
+
   private boolean recoverObjects(BucketSession backup, BucketSession target, ObjectScan scan) {
     target.checkWritable();
     if (target.readClusterIdentity().isEmpty()) {
@@ -150,7 +165,7 @@ public final class RestoreBackupCommand implements Callable<Integer> {
         new RecoveryBatch(
             target,
             scan,
-            replacesWrites,
+            getReplacement(),
             adminUrl == null ? null : new AdminClient(adminUrl, token));
     batch.selectSources(backup, descriptor, generation, ids);
     List<RecoveredObject> recovered =

@@ -102,7 +102,11 @@ public record ErasureRequests(BucketSession session, StoredObject object) {
                 switch (operation) {
                   case Operation.AddOutboxEntry _, Operation.RemoveOutboxEntry _ -> false;
                   case Operation.SystemPut put -> !put.key().startsWith(SystemKeys.INBOX_PREFIX);
-                  case Operation.EraseReplies _ -> true;
+                  // A repeat of a request without data is harmless.
+                  case Operation.EraseReplies _,
+                      Operation.IdempotentRequest _,
+                      Operation.ClientMessage _ ->
+                      true;
                   default -> isDeletion;
                 });
   }

@@ -15,7 +15,7 @@ public final class RecoveryRunner {
   public static List<String> recoverObjects(
       BucketSession backup, BucketSession target, List<ObjectId> ids) {
     var scan = new ObjectScan(backup, new PrintWriter(Writer.nullWriter()));
-    var batch = new RecoveryBatch(target, scan, false, null);
+    var batch = new RecoveryBatch(target, scan, Replacement.NONE, null);
     batch.selectSources(backup, BackupDescriptor.readCompleted(backup), null, ids);
     batch.recoverObjects(new byte[0], new PrintWriter(Writer.nullWriter()));
     return scan.getErrors().stream().map(ObjectScan.ObjectError::object).toList();

@@ -48,6 +48,15 @@ class ErasureRequestTest extends MessageFixtureTest {
   }
 
   @Test
+  void omitsAPurgeWhoseRequestHasAnIdempotencyKey() {
+    appendRecord(LARGE, LATER_MILLIS, PURGE, new Operation.IdempotentRequest("key", new byte[0]));
+
+    checkSuccess(runBackup());
+
+    assertThat(exportSequence("backup")).isEqualTo(2);
+  }
+
+  @Test
   void keepsARequestFromBeforeTheStart() {
     appendRecord(LARGE, 3, DELETION);
 

@@ -3,16 +3,25 @@ package dev.tenure.cli.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.core.object.model.SystemKeys;
 import dev.tenure.core.storage.history.ErasureLimit;
+import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
+import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.LifecycleMarks;
+import dev.tenure.core.storage.history.LostWrites;
+import dev.tenure.core.storage.history.SalvageMarks;
+import dev.tenure.core.storage.history.SalvageOrigin;
+import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.Operation;
+import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.FormatVersion;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -152,6 +161,44 @@ class InstalledHeadTest extends MessageFixtureTest {
 
     checkSuccess(run("repair", "board/large"));
     assertThat(run("inspect", "board/large").output()).contains("second");
+  }
+
+  @Test
+  void replacesAPurgedObjectOnlyWithItsLossAccepted() {
+    appendValue("first");
+    String history = readHistory("test", "board/large");
+    checkSuccess(runBackup());
+    appendValue("second");
+    eraseObject(LARGE, "purge");
+    checkFailure(runRestore("test", "board/large", "--replace"), "--accept-loss");
+    checkSuccess(runRestore("test", "board/large", "--replace", "--accept-loss"));
+
+    deleteKey("test", HEAD_KEY);
+
+    checkSuccess(run("repair", "board/large"));
+    assertThat(readHistory("test", "board/large")).isEqualTo(history);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void findsTheSalvagedRepeatsOfWritesInTheHistory(long originSequence) {
+    appendRecord(LARGE, 1, WRITE);
+    var operations = new ArrayList<Operation>();
+    var origin = new SalvageOrigin(1, originSequence, originSequence, true);
+    SalvageMarks.writeMarks(new ObjectState(), List.of(origin), 0, operations::add);
+    var replay = new WriteRecord(new Position(5, 1), 0, "user", 1, operations);
+
+    try (BucketSession session = openSession("test")) {
+      Head head = session.readHead(LARGE_KEY).head();
+      var history = new History(LARGE_KEY, head.manifest());
+      LostWrites lost =
+          session.read(
+              callback ->
+                  LostWrites.select(
+                      session.getReader(), history, head.claim(), List.of(replay), callback));
+
+      assertThat(lost.repeats().contains(replay.position())).isEqualTo(originSequence == 1);
+    }
   }
 
   private void purgeAndRecover() {

@@ -76,7 +76,9 @@ class ForcedDeletionTest {
     // A node repeats the error of a damaged object for a second.
     objects.runFor(Duration.ofSeconds(2));
     objects.request(FIRST, "POST", "put a 1", "key", null);
-    assertThat(objects.post(FIRST, "put b 2;get").body()).isEqualTo("b=2");
+    // The damaged chunks may have any key, so only a request without one is certainly new.
+    objects.request(FIRST, "POST", "put b 2", null, null);
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("b=2");
   }
 
   private void deleteObject() {

@@ -46,6 +46,8 @@ class ScriptSalvageTest {
           ActorConfig.createDefault(),
           ObjectDefinition.of("test", new ScriptObject.Factory(_ -> new CommandHost())));
 
+  private String alarmCommands = "append runs;cancel";
+
   /** Runs a request's commands, with one transaction for each part between slashes. */
   private final class CommandHost implements ScriptHost {
     @Override
@@ -57,7 +59,7 @@ class ScriptSalvageTest {
           if (event instanceof ScriptEvent.Http(var http)) {
             sendCommits(listener, eventId, http.principal(), toText(http.body()));
           } else {
-            sendCommits(listener, eventId, Principal.SYSTEM, "append runs;cancel");
+            sendCommits(listener, eventId, Principal.SYSTEM, alarmCommands);
           }
         }
 
@@ -116,6 +118,19 @@ class ScriptSalvageTest {
     assertThat(SalvageSegments.listKeptRecords(objects)).isNotEmpty();
 
     assertThat(applySalvage(false)).isInstanceOf(ObjectCommand.Done.class);
+
+    assertThat(readValue("runs")).isEqualTo("x");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"append runs/cancel", "cancel/append runs"})
+  void repeatsNoTransactionOfAnAlarmThatHasFiredAgain(String commands) {
+    alarmCommands = commands;
+    objects.post(FIRST, "alarm");
+    loseAndContinue(() -> objects.runFor(Duration.ofSeconds(2)), () -> objects.get(FIRST, ""));
+
+    assertThat(applySalvage(false).toString()).contains("may be a part of the run of an alarm");
+    assertThat(applySalvage(true)).isInstanceOf(ObjectCommand.Done.class);
 
     assertThat(readValue("runs")).isEqualTo("x");
   }

@@ -40,6 +40,15 @@ public final class AlarmRuns {
         : null;
   }
 
+  static boolean hasRunMark(WriteRecord record) {
+    return findFiredAlarm(record) != null
+        && record.operations().stream().anyMatch(AlarmRuns::isRunMark);
+  }
+
+  private static boolean isRunMark(Operation operation) {
+    return operation instanceof Operation.SystemDelete(String key) && key.startsWith(RUN_PREFIX);
+  }
+
   /** Returns the operations of {@code record} as a Java handler's run would have them. */
   static List<Operation> listOperations(WriteRecord record) {
     List<Operation> operations = record.operations();

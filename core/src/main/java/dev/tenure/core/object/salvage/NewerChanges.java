@@ -3,6 +3,7 @@ package dev.tenure.core.object.salvage;
 import static dev.tenure.core.object.salvage.AlarmRuns.findFiredAlarm;
 
 import dev.tenure.api.Position;
+import dev.tenure.api.Principal;
 import dev.tenure.core.storage.history.ConnectionMarks;
 import dev.tenure.core.storage.history.CopyMarks;
 import dev.tenure.core.storage.history.ImportedEpochs;
@@ -40,6 +41,9 @@ public final class NewerChanges {
   /** For the system key of each lost hook, whether such a hook has run since. */
   private final Map<String, Boolean> repetitionsByHookKey = new HashMap<>();
 
+  /** The lost records that end the run of a script's alarm. */
+  private final List<WriteRecord> scriptRuns;
+
   private final boolean tracksPins;
   private Position pinChange = Position.START;
 
@@ -72,6 +76,7 @@ public final class NewerChanges {
     this.lostWrites = lostWrites;
     databaseChanges = new DatabaseChanges(lostWrites);
     resentRequests = new ResentRequests(lostWrites.records());
+    scriptRuns = lostWrites.records().stream().filter(AlarmRuns::hasRunMark).toList();
     tracksPins = lostRecords.stream().anyMatch(NewerChanges::replacesPins);
     firstPurge =
         lostRecords.stream()
@@ -79,13 +84,17 @@ public final class NewerChanges {
             .map(WriteRecord::position)
             .findFirst()
             .orElse(null);
+    for (WriteRecord run : scriptRuns) {
+      firingsByName.put(findFiredAlarm(run), Position.START);
+      replacementsByName.put(findFiredAlarm(run), Position.START);
+    }
     for (WriteRecord record : lostRecords) {
       long epoch = record.position().epoch();
       scannedSequence = Math.min(scannedSequence, lostWrites.getForkSequence(epoch));
       lostEpochs.add(epoch);
       SalvageOrigin.listOrigins(record).forEach(origin -> lostEpochs.add(origin.epoch()));
+      streamHookKeys(record).forEach(key -> repetitionsByHookKey.put(key, false));
       for (Operation operation : record.operations()) {
-        findHookKey(operation).ifPresent(key -> repetitionsByHookKey.put(key, false));
         String name = findAlarmName(operation);
         if (name != null) {
           firingsByName.put(name, Position.START);
@@ -174,11 +183,7 @@ public final class NewerChanges {
     databaseChanges.addRecord(record);
     if (origins.isEmpty()) {
       resentRequests.addRecord(record);
-      record
-          .operations()
-          .forEach(
-              operation ->
-                  findHookKey(operation).ifPresent(key -> repetitionsByHookKey.replace(key, true)));
+      streamHookKeys(record).forEach(key -> repetitionsByHookKey.replace(key, true));
     }
     scannedSequence = sequence;
     if (record.operations().stream().noneMatch(Operation::changesValue)) {
@@ -245,6 +250,17 @@ public final class NewerChanges {
         && (state.getAlarm(name) == null || isNewer(replacementsByName.get(name), lost));
   }
 
+  /** Only one transaction of a script's alarm has a mark, and no other names its handler. */
+  boolean mayContinueRepeatedRun(StateView state, WriteRecord lost) {
+    return lost.principal().equals(Principal.SYSTEM.name())
+        && ResentRequests.isUnidentified(lost)
+        && streamHookKeys(lost).findAny().isEmpty()
+        && scriptRuns.stream()
+            .anyMatch(
+                run ->
+                    run.position().epoch() == lost.position().epoch() && isFiredAgain(state, run));
+  }
+
   /**
    * Whether {@code lost} is the run or retry of an alarm that may have fired in skipped history.
    */
@@ -308,19 +324,25 @@ public final class NewerChanges {
    * has run again.
    */
   boolean isHookRepeated(WriteRecord lost) {
-    return lost.operations().stream()
-        .flatMap(operation -> findHookKey(operation).stream())
-        .anyMatch(key -> repetitionsByHookKey.getOrDefault(key, false));
+    return streamHookKeys(lost).anyMatch(key -> repetitionsByHookKey.getOrDefault(key, false));
   }
 
-  private static Optional<String> findHookKey(Operation operation) {
+  private static Stream<String> streamHookKeys(WriteRecord record) {
+    // A restore, a copy and an import also change the marks of migrations and restores.
+    boolean isSystem = record.principal().equals(Principal.SYSTEM.name());
+    return record.operations().stream()
+        .flatMap(operation -> findHookKey(operation, isSystem).stream());
+  }
+
+  private static Optional<String> findHookKey(Operation operation, boolean isSystem) {
     return switch (operation) {
       case Operation.SystemDelete removal
           when ConnectionMarks.isRemoval(removal)
-              || RestoreNotices.isRemoval(removal)
-              || removal.key().equals(LifecycleMarks.MIGRATION) ->
+              || (isSystem
+                  && (RestoreNotices.isRemoval(removal)
+                      || removal.key().equals(LifecycleMarks.MIGRATION))) ->
           Optional.of(removal.key());
-      case Operation.SystemPut put when put.key().equals(LifecycleMarks.MIGRATION) ->
+      case Operation.SystemPut put when isSystem && put.key().equals(LifecycleMarks.MIGRATION) ->
           Optional.of(put.key());
       default -> Optional.empty();
     };

@@ -75,8 +75,12 @@ final class ResentRequests {
 
   /** Whether {@code lost} may be a middle transaction of a resent request. */
   boolean mayBeContinuation(WriteRecord lost) {
-    return resentSpans.stream().anyMatch(span -> span.contains(lost))
-        && AlarmRuns.findFiredAlarm(lost) == null
+    return resentSpans.stream().anyMatch(span -> span.contains(lost)) && isUnidentified(lost);
+  }
+
+  /** Whether {@code lost} names no request, message, task or alarm. */
+  static boolean isUnidentified(WriteRecord lost) {
+    return AlarmRuns.findFiredAlarm(lost) == null
         && lost.operations().stream().noneMatch(ResentRequests::identifiesWork);
   }
 

@@ -46,7 +46,8 @@ public final class SalvageEdit implements StateEdit {
           SalvageReplay.Obstacle.EXPIRED_ALARM_RUN,
           SalvageReplay.Obstacle.UNKNOWN_ALARM_RUN,
           SalvageReplay.Obstacle.UNIDENTIFIED_TASK,
-          SalvageReplay.Obstacle.RESENT_CONTINUATION);
+          SalvageReplay.Obstacle.RESENT_CONTINUATION,
+          SalvageReplay.Obstacle.ALARM_CONTINUATION);
 
   private final List<WriteRecord> selectedRecords;
   private final List<WriteRecord> records;

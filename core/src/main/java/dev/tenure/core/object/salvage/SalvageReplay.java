@@ -48,7 +48,8 @@ public record SalvageReplay(
     EXPIRED_ALARM_RUN("is the run of an alarm that may have fired again in the expired history"),
     UNKNOWN_ALARM_RUN("is the run of an alarm that the object does not have, and may have run"),
     UNIDENTIFIED_TASK("is the result of a task that cannot be identified"),
-    RESENT_CONTINUATION("may be a part of a request that its client has sent again");
+    RESENT_CONTINUATION("may be a part of a request that its client has sent again"),
+    ALARM_CONTINUATION("may be a part of the run of an alarm that has fired again");
 
     private final String description;
 
@@ -83,6 +84,9 @@ public record SalvageReplay(
       case EXPIRED_ALARM_RUN -> changes.mayRepeatExpiredRun(record);
       case UNKNOWN_ALARM_RUN -> changes.isRunOfUnknownAlarm(state, record);
       case UNIDENTIFIED_TASK -> record.operations().stream().anyMatch(this::isUnidentifiedRemoval);
+      case ALARM_CONTINUATION ->
+          changes.mayContinueRepeatedRun(state, record)
+              && record.operations().stream().anyMatch(SalvageReplay::isHandlerEffect);
       case RESENT_CONTINUATION ->
           changes.getResentRequests().mayBeContinuation(record)
               && record.operations().stream().anyMatch(SalvageReplay::isHandlerEffect);
@@ -96,6 +100,7 @@ public record SalvageReplay(
    */
   public boolean isRepeated() {
     return SalvageMarks.isApplied(state, record)
+        || changes.getLostWrites().repeats().contains(record.position())
         || changes.isFiredAgain(state, record)
         || changes.getResentRequests().isAnswer(record)
         || changes.isHookRepeated(record)

@@ -85,7 +85,9 @@ public final class SalvagedCopies {
     }
     callback.accept(
         new Success<>(
-            new Merged(new LostWrites(mergedRecords, lost.forksByEpoch()), errorsByPosition)));
+            new Merged(
+                new LostWrites(mergedRecords, lost.forksByEpoch(), lost.repeats()),
+                errorsByPosition)));
   }
 
   private void readSurvivingPieces(Position position) {

@@ -19,7 +19,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -86,7 +85,10 @@ public final class BucketHistories {
 
   private final HistoryStore store;
   private final RecordSpool spool;
-  private final Map<IncarnationId, SpooledLog> spooledLogs = new ConcurrentHashMap<>();
+
+  /** The event loop replaces it, and the workers that decode tails read it. */
+  private volatile Map<IncarnationId, SpooledLog> spooledLogs = Map.of();
+
   private final SegmentReader segments;
   private final Map<IncarnationId, Pending<SegmentReader.Result>> logs = new HashMap<>();
   private final Map<IncarnationId, Long> completionOrder = new HashMap<>();
@@ -256,7 +258,7 @@ public final class BucketHistories {
           var log = new Pending<SegmentReader.Result>();
           segments.readLog(
               incarnation,
-              spooledLogs.computeIfAbsent(incarnation, _ -> new SpooledLog(spool)),
+              getSpooledLog(incarnation),
               result -> {
                 completionOrder.put(incarnation, (long) completionOrder.size());
                 log.complete(result);
@@ -292,6 +294,13 @@ public final class BucketHistories {
         new StoredHead(inherited, stored.etag()),
         decodeTail(objectKey, inherited, heirRecords),
         findExtent(heirRecords));
+  }
+
+  private SpooledLog getSpooledLog(IncarnationId incarnation) {
+    var copy = new HashMap<>(spooledLogs);
+    SpooledLog log = copy.computeIfAbsent(incarnation, _ -> new SpooledLog(spool));
+    spooledLogs = copy;
+    return log;
   }
 
   private List<byte[]> readTail(

@@ -43,12 +43,13 @@ public record ErasureLimit(long deletedEpoch, Position purgedPosition, List<Purg
     return merged.equals(this) ? this : merged;
   }
 
-  /** Returns this limit without the purges that its deleted epoch includes. */
-  ErasureLimit withoutDeletedPurges() {
+  /** Returns this limit without the purges through {@code lastEpoch} or its deleted epoch. */
+  ErasureLimit withoutPurgesThrough(long lastEpoch) {
+    long epoch = Math.max(lastEpoch, deletedEpoch);
     return new ErasureLimit(
         deletedEpoch,
-        purgedPosition.epoch() > deletedEpoch ? purgedPosition : Position.START,
-        purgeTimes.stream().filter(time -> time.epoch() > deletedEpoch).toList());
+        purgedPosition.epoch() > epoch ? purgedPosition : Position.START,
+        purgeTimes.stream().filter(time -> time.epoch() > epoch).toList());
   }
 
   /** Whether no component of {@code other} is above this limit. */

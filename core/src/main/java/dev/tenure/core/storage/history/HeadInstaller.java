@@ -103,9 +103,18 @@ public record HeadInstaller(HistoryStore store, ClusterIdentity cluster, OwnerRe
   }
 
   /**
-   * Reports whether a damaged object has a state after {@code end} that only a snapshot leads to.
+   * Reports whether the object has a state after {@code end} that only a snapshot or an import
+   * leads to.
    */
   public void findLaterSnapshot(Target target, Position end, Consumer<Boolean> callback) {
+    if (target.status() instanceof HeadStatus.Intact) {
+      Manifest manifest = target.getHead().manifest();
+      callback.accept(
+          Positions.WRITE_ORDER.compare(manifest.getStart().position(), end) > 0
+              || (manifest.startsAtImport()
+                  && !new History(target.key(), manifest).isKnownToContain(end)));
+      return;
+    }
     var remains = new HistoryRemains(store, target.key(), target.status());
     remains.readRemains(
         List.of(),

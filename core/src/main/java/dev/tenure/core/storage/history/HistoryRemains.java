@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * An index of what the bucket has of a damaged object: the remaining head, the witness, every
@@ -77,8 +78,10 @@ final class HistoryRemains {
   private final Head head;
   private final HeadWitness witness;
 
-  /** A recovered history has writes that the purges of its deleted predecessor cover. */
   private final ErasureLimit erasureLimit;
+
+  /** The epoch of the latest loss, at which a recovery may have replaced the history; or 0. */
+  private final long forkEpoch;
 
   private final List<Range> ranges = new ArrayList<>();
   private final List<SnapshotRef> snapshots = new ArrayList<>();
@@ -99,7 +102,12 @@ final class HistoryRemains {
     this.objectKey = objectKey;
     head = status.stored().head();
     witness = status instanceof HeadStatus.Intact ? HeadWitness.of(head) : status.witness();
-    erasureLimit = head.erasureLimit().mergeWith(witness.erasureLimit()).withoutDeletedPurges();
+    erasureLimit = head.erasureLimit().mergeWith(witness.erasureLimit());
+    forkEpoch =
+        Stream.concat(witness.losses().stream(), head.claim().losses().stream())
+            .mapToLong(LossEntry::epoch)
+            .max()
+            .orElse(0);
   }
 
   /** {@code salvagedWrites} are in the order of their positions. */
@@ -107,7 +115,10 @@ final class HistoryRemains {
     addEpochs(head.manifest().epochs(), head.getLastPosition(), head.epoch());
     addEpochs(witness.epochs(), witness.lastPosition(), witness.epoch());
     var inline = new DecodedRun(head.manifest().inline());
-    addRun(inline, callback -> callback.accept(new Success<>(inline.records())));
+    addRun(
+        inline,
+        head.epoch() < forkEpoch ? 0 : forkEpoch,
+        callback -> callback.accept(new Success<>(inline.records())));
     addRanges(salvagedWrites, true, callback -> callback.accept(new Success<>(salvagedWrites)));
     store
         .getBucket()
@@ -209,7 +220,7 @@ final class HistoryRemains {
           stored -> decodeChunk(id, stored),
           skipIfDamaged(
               run -> {
-                addRun(run, source);
+                addRun(run, forkEpoch, source);
                 hasChunks = true;
               },
               onDone));
@@ -265,7 +276,12 @@ final class HistoryRemains {
     }
   }
 
-  private void addRun(DecodedRun run, RecordSource source) {
+  /**
+   * A recovered history has writes that the purges of its predecessor cover, so those before {@code
+   * firstPurgeEpoch} count only by their marks.
+   */
+  private void addRun(DecodedRun run, long firstPurgeEpoch, RecordSource source) {
+    ErasureLimit limit = erasureLimit.withoutPurgesThrough(firstPurgeEpoch - 1);
     Position previous = run.previous().position();
     SnapshotRef importStart = SnapshotRef.createEmpty(previous);
     if (previous.sequence() > 0 && run.previous().equals(importStart.mark())) {
@@ -279,9 +295,7 @@ final class HistoryRemains {
       addPurgeMark(record);
     }
     addRanges(
-        run.records().stream()
-            .dropWhile(record -> erasureLimit.isPurged(record.toStamp()))
-            .toList(),
+        run.records().stream().dropWhile(record -> limit.isPurged(record.toStamp())).toList(),
         false,
         source);
   }

@@ -9,16 +9,24 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * The salvaged writes that an object's history lacks, and where each of their epochs left it.
  *
  * @param records in the order of their writes
+ * @param repeats the records that salvage has made of a write which the history has
  */
-public record LostWrites(List<WriteRecord> records, Map<Long, Fork> forksByEpoch) {
+public record LostWrites(
+    List<WriteRecord> records, Map<Long, Fork> forksByEpoch, Set<Position> repeats) {
+  public LostWrites(List<WriteRecord> records, Map<Long, Fork> forksByEpoch) {
+    this(records, forksByEpoch, Set.of());
+  }
+
   /**
    * Where an epoch's lost writes diverge from the history.
    *
@@ -39,7 +47,12 @@ public record LostWrites(List<WriteRecord> records, Map<Long, Fork> forksByEpoch
     for (WriteRecord record : salvaged) {
       recordsByEpoch.computeIfAbsent(record.position().epoch(), _ -> new ArrayList<>()).add(record);
     }
-    var lost = new LostWrites(new ArrayList<>(), new HashMap<>());
+    Set<Position> repeats =
+        salvaged.stream()
+            .filter(record -> hasOrigin(history, record))
+            .map(WriteRecord::position)
+            .collect(Collectors.toSet());
+    var lost = new LostWrites(new ArrayList<>(), new HashMap<>(), repeats);
     Parallel.<List<WriteRecord>, Position>map(
         List.copyOf(recordsByEpoch.values()),
         1,
@@ -94,6 +107,14 @@ public record LostWrites(List<WriteRecord> records, Map<Long, Fork> forksByEpoch
         .mapToLong(first -> Math.min(first.sequence() - 1, manifest.getStart().sequence()))
         .findFirst()
         .orElse(0);
+  }
+
+  /** A recovery can bring back a write that an earlier one had lost. */
+  private static boolean hasOrigin(History history, WriteRecord record) {
+    return SalvageOrigin.listOrigins(record).stream()
+        .anyMatch(
+            origin ->
+                history.isKnownToContain(new Position(origin.epoch(), origin.lastSequence())));
   }
 
   private void addEpoch(Manifest manifest, List<WriteRecord> salvaged, Position surviving) {

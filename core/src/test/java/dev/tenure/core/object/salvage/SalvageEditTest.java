@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.core.object.model.PurgeMarks;
+import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.history.LostWrites;
+import dev.tenure.core.storage.history.SalvageMarks;
 import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.WriteRecord;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -120,6 +123,51 @@ class SalvageEditTest {
 
     assertThat(state.getValue(key)).containsExactly(0);
     assertThat(edit.getRefusal().orElseThrow().message()).contains("SQL database");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void takesNoRestoreForAMigration(boolean isLostRestore, boolean isNewerRestore) {
+    WriteRecord lost = createMigrationEnd(1, isLostRestore);
+    var lostWrites =
+        new LostWrites(List.of(lost), Map.of(1L, new LostWrites.Fork(Position.START, 1, 0)));
+    var changes = new NewerChanges(lostWrites, List.of(lost));
+
+    changes.addRecord(createMigrationEnd(2, isNewerRestore));
+
+    assertThat(changes.isHookRepeated(lost)).isEqualTo(!isLostRestore && !isNewerRestore);
+  }
+
+  @Test
+  void skipsARepeatOfAWriteThatTheHistoryHas() {
+    var state = new ObjectState();
+    WriteRecord lost = createRecord(new Position(2, 1), new Operation.Put("key", new byte[1]));
+    var lostWrites =
+        new LostWrites(
+            List.of(lost),
+            Map.of(2L, new LostWrites.Fork(Position.START, 1, 0)),
+            Set.of(lost.position()));
+
+    new SalvageEdit(
+            new SalvagedCopies.Merged(lostWrites, Map.of()),
+            state,
+            AppliedWork.NONE,
+            false,
+            List.of())
+        .createRecords(state.snapshot(), 3, 0)
+        .forEachRemaining(state::apply);
+
+    assertThat(state.getValue("key")).isNull();
+    assertThat(SalvageMarks.isApplied(state, lost)).isTrue();
+  }
+
+  private static WriteRecord createMigrationEnd(long epoch, boolean isRestore) {
+    return new WriteRecord(
+        new Position(epoch, 1),
+        0,
+        isRestore ? "tenure:restore" : Principal.SYSTEM.name(),
+        1,
+        List.of(new Operation.SystemDelete(LifecycleMarks.MIGRATION)));
   }
 
   private static WriteRecord createRecord(Position position, Operation... operations) {
