@@ -239,9 +239,11 @@ public final class Node implements AdminBackend {
 
   /** Hands the objects over, and exits with a code that makes a supervisor start the node again. */
   private void shutDownAsFailed(String cause) {
-    LOG.error("Stopping: {}", cause);
-    hasFailed = true;
-    requestShutdown(cause);
+    if (!hasFailed) {
+      LOG.error("Stopping: {}", cause);
+      hasFailed = true;
+      requestShutdown(cause);
+    }
   }
 
   /** Starts the clean shutdown, unless it has started already. {@code cause} is logged. */

@@ -77,6 +77,7 @@ final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
   private final Map<ObjectId, Long> quarantineEndMillis = new HashMap<>();
   private List<WorkerProcess.Output> batch = new ArrayList<>();
   private volatile @Nullable WorkerProcess process;
+  private volatile int failedStartCount;
   private boolean isReady;
   private boolean isStopped;
   private long exitCount;
@@ -181,6 +182,17 @@ final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
   }
 
   @Override
+  public Duration readCpuTime() {
+    WorkerProcess current = process;
+    return current == null ? Duration.ZERO : current.readCpuTime();
+  }
+
+  @Override
+  public int getFailedStartCount() {
+    return failedStartCount;
+  }
+
+  @Override
   public void killProcess(String reason) {
     scheduler.execute(
         () -> {
@@ -279,6 +291,8 @@ final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
       quarantineObject(guilty.objectId, exit.message());
     }
     long delayNanos = isReady ? 0 : RESTART_DELAY.toNanos();
+    int previousCount = failedStartCount;
+    failedStartCount = isReady ? 0 : previousCount + 1;
     process = null;
     isReady = false;
     exitCount++;
@@ -416,6 +430,7 @@ final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
 
   private void handleReady() {
     isReady = true;
+    failedStartCount = 0;
     firstStart.complete(true);
     flush();
   }

@@ -14,6 +14,7 @@ import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -96,6 +97,13 @@ final class WorkerProcess {
   /** Makes the current memory that of an idle process. Like the JVM's own, it is in no budget. */
   void recordIdleBytes() {
     idleBytes = readPrivateBytes();
+  }
+
+  Duration readCpuTime() {
+    Process current = process;
+    return current == null
+        ? Duration.ZERO
+        : current.info().totalCpuDuration().orElse(Duration.ZERO);
   }
 
   long readGrowthBytes() {

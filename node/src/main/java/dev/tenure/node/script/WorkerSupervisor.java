@@ -8,8 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * Kills a worker that answers nothing, which its own watchdog cannot do if the whole process is
- * stopped, and reports one that does not start again.
+ * Kills a worker that neither answers nor runs, and reports one that does not start again. A worker
+ * that runs has its own watchdog, and may have a long backlog before a ping.
  *
  * <p>Invariant: time is counted in ticks, so that a pause of the node ends no worker. Thread: one.
  */
@@ -26,6 +26,12 @@ final class WorkerSupervisor {
     /** Completes with the process's next answer, or fails if it exits first. */
     CompletableFuture<?> sendPing();
 
+    /** Returns the CPU time of the current process, or zero for none. */
+    Duration readCpuTime();
+
+    /** Returns how many processes in a row have exited before the application had loaded. */
+    int getFailedStartCount();
+
     /** Has no effect on a process that is still starting, which has its own timeout. */
     void killProcess(String reason);
   }
@@ -33,7 +39,7 @@ final class WorkerSupervisor {
   private static final class Probe {
     CompletableFuture<?> ping = CompletableFuture.completedFuture(true);
     long waitedTickCount;
-    int failureCount;
+    Duration cpuTime = Duration.ZERO;
   }
 
   private final Duration answerTimeout;
@@ -62,18 +68,19 @@ final class WorkerSupervisor {
   }
 
   private void checkWorker(Worker worker, Probe probe) {
+    if (worker.getFailedStartCount() >= MAX_FAILED_START_COUNT) {
+      onUnusable.accept(
+          "a worker has failed to start %d times in a row".formatted(MAX_FAILED_START_COUNT));
+    }
     if (!probe.ping.isDone()) {
-      if (++probe.waitedTickCount >= answerTimeout.dividedBy(TICK)) {
+      Duration cpuTime = worker.readCpuTime();
+      probe.waitedTickCount = cpuTime.equals(probe.cpuTime) ? probe.waitedTickCount + 1 : 0;
+      probe.cpuTime = cpuTime;
+      if (probe.waitedTickCount >= answerTimeout.dividedBy(TICK)) {
         probe.waitedTickCount = 0;
-        worker.killProcess("it has not answered for %d s".formatted(answerTimeout.toSeconds()));
+        worker.killProcess("it has not run for %d s".formatted(answerTimeout.toSeconds()));
       }
       return;
-    }
-    probe.failureCount = probe.ping.isCompletedExceptionally() ? probe.failureCount + 1 : 0;
-    if (probe.failureCount == MAX_FAILED_START_COUNT) {
-      onUnusable.accept(
-          "the application has failed %d times in a row without an answer: %s"
-              .formatted(probe.failureCount, probe.ping.exceptionNow().getMessage()));
     }
     probe.waitedTickCount = 0;
     probe.ping = worker.sendPing();

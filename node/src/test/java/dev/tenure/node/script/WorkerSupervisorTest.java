@@ -15,12 +15,24 @@ class WorkerSupervisorTest {
   private final WorkerSupervisor supervisor =
       new WorkerSupervisor(Duration.ofSeconds(10), failures::add);
   private Supplier<CompletableFuture<?>> createAnswer = CompletableFuture::new;
+  private Duration cpuTime = Duration.ZERO;
+  private int failedStartCount;
 
   private final WorkerSupervisor.Worker worker =
       new WorkerSupervisor.Worker() {
         @Override
         public CompletableFuture<?> sendPing() {
           return createAnswer.get();
+        }
+
+        @Override
+        public Duration readCpuTime() {
+          return cpuTime;
+        }
+
+        @Override
+        public int getFailedStartCount() {
+          return failedStartCount;
         }
 
         @Override
@@ -35,24 +47,29 @@ class WorkerSupervisorTest {
     assertThat(killReasons).isEmpty();
 
     runTicks(1);
-    assertThat(killReasons).containsExactly("it has not answered for 30 s");
+    assertThat(killReasons).containsExactly("it has not run for 30 s");
   }
 
   @Test
-  void reportsOnlyConsecutiveFailures() {
-    Supplier<CompletableFuture<?>> createFailure =
-        () -> CompletableFuture.failedFuture(new IllegalStateException("exit code 1"));
-    createAnswer = createFailure;
-    runTicks(19);
-    createAnswer = () -> CompletableFuture.completedFuture(true);
-    runTicks(1);
-    createAnswer = createFailure;
-    runTicks(19);
+  void keepsAWorkerThatRunsABacklog() {
+    for (int tick = 0; tick < 100; tick++) {
+      cpuTime = cpuTime.plusSeconds(1);
+      runTicks(1);
+    }
+
+    assertThat(killReasons).isEmpty();
+  }
+
+  @Test
+  void reportsFailedStartsAndNoExitsAfterAStart() {
+    createAnswer = () -> CompletableFuture.failedFuture(new IllegalStateException("exit code 1"));
+    failedStartCount = 19;
+    runTicks(100);
     assertThat(failures).isEmpty();
 
-    runTicks(10);
-    assertThat(failures).singleElement().asString().endsWith("exit code 1");
-    assertThat(killReasons).isEmpty();
+    failedStartCount = 20;
+    runTicks(1);
+    assertThat(failures).containsExactly("a worker has failed to start 20 times in a row");
   }
 
   @Test
