@@ -34,4 +34,4 @@ Open.
   of which 100 MiB were 17 large arrays besides the static one. Limiting the local turns did not help, so the next suspects are the copies on followers and in transit.
   G1 is no fix either, and a node measures its untracked memory only with ZGC.
 - **Not tried.** Reserving every copy of a write, on its followers too, and making a reply wait for the caller's memory.
-- **Test.** `WritingContinuationsTest` (long) is expected to fail. It repeats the load on new clusters until a node ends, at most 150 times.
+- **Test.** `WritingContinuationsTest` (long) is expected to fail beside the static array of 48 MB, and must pass without it. It repeats the load on new clusters until a node ends, at most 150 times.

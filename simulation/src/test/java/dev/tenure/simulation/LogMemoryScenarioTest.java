@@ -76,6 +76,47 @@ class LogMemoryScenarioTest {
         .allMatch(node -> getUsedBytes(node, MemoryPurpose.RECOVERY) == 0);
   }
 
+  /** With this limit, the 1 MiB that directories may take in any heap is within their share. */
+  @Test
+  void indexFilesKeepTheLogsWithinTheirMemoryAfterARestart() {
+    long maxLogBytes = 2 << 20;
+    Map<ObjectId, Position> positions = new LinkedHashMap<>();
+    for (int index = 0; index < 150; index++) {
+      ObjectId objectId = Ledger.getObjectId(index);
+      SocketClient socket = cluster.connectSocket(objectId);
+      for (int count = 0; count < 8; count++) {
+        Observation written =
+            cluster.waitForAnswer(
+                onAnswer -> socket.write(Command.Kind.WRITE, 0, 20_000, onAnswer));
+        positions.put(objectId, written.position());
+      }
+      socket.close();
+    }
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(getUsedBytes(cluster.getNodes().getFirst(), MemoryPurpose.LOG))
+        .isGreaterThan(9 * maxLogBytes);
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster
+        .getFleet()
+        .setConfig(
+            SimulationConfigs.createDefaultConfig(
+                Duration.ofMinutes(10), maxLogBytes / 4, maxLogBytes));
+    var logBytes = new LongSummaryStatistics();
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.setEventListener(
+          _ -> logBytes.accept(node.isReady() ? getUsedBytes(node, MemoryPurpose.LOG) : 0));
+      node.start();
+    }
+
+    positions.forEach(
+        (id, position) -> assertThat(cluster.read(id).position()).isEqualTo(position));
+
+    assertThat(cluster.getEventCount("index_file_written")).isPositive();
+    assertThat(cluster.getEventCount("log_scanned")).isZero();
+    // The copies may take three limits, and the files that are being written come on top.
+    assertThat(logBytes.getMax()).isBetween(1L, 3 * maxLogBytes + maxLogBytes / 8);
+  }
+
   @ParameterizedTest
   @CsvSource({"false, false", "true, false", "false, true", "true, true"})
   void nodesThatRestartWithLessMemoryStreamATailThatExceedsIt(

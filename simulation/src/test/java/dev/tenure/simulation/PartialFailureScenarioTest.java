@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.cluster.health.HealthMonitor.WithdrawnPeer;
 import dev.tenure.core.cluster.health.Impairment;
-import dev.tenure.simulation.check.Command;
 import dev.tenure.simulation.fault.CpuThrottle;
 import dev.tenure.simulation.fault.LastingFault;
 import dev.tenure.simulation.fleet.Fleet;
@@ -13,14 +12,13 @@ import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketFaults;
 import dev.tenure.simulation.port.FrameFaults;
 import dev.tenure.simulation.workload.Ledger;
-import dev.tenure.simulation.workload.SocketClient;
 import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -32,67 +30,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Which nodes withdraw when some or all are impaired, and how long clients wait meanwhile. */
 class PartialFailureScenarioTest {
   private static final Duration SERVICE_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration WRITE_INTERVAL = Duration.ofMillis(250);
-  private static final int PADDING_BYTES = 2000;
   private static final long SEED = Long.getLong("tenure.simulation.seed", 1);
 
-  /** Clients that write one at a time. Each object has a client on every node. */
-  private static final class Writers {
-    private final SimulatedCluster cluster;
-    private final List<SocketClient> sockets = new ArrayList<>();
-    private final Map<SocketClient, Long> sendNanos = new LinkedHashMap<>();
-    private int objectCount;
-    private long maxWaitNanos;
+  /** An expected failure ends at its first failing seed, which is about every tenth. */
+  private static final int MAX_SEED_COUNT = 200;
 
-    Writers(SimulatedCluster cluster) {
-      this.cluster = cluster;
-      cluster.getNodes().forEach(node -> node.getBucketFaults().hasS3Latency = true);
-      cluster.getNodes().forEach(this::addObject);
-      writeFor(Duration.ofSeconds(3));
-    }
+  /** What fails with every tenth seed must still hold for most of these. */
+  private static final int SAMPLE_SEED_COUNT = 11;
 
-    /** The client on {@code firstNode} comes first, so that node usually becomes the owner. */
-    void addObject(SimulatedNode firstNode) {
-      int objectIndex = objectCount++;
-      Stream.concat(Stream.of(firstNode), cluster.getNodesExcept(firstNode).stream().limit(4))
-          .forEach(
-              node -> {
-                SocketClient socket = cluster.connectSocket(Ledger.getObjectId(objectIndex));
-                socket.getClient().setNodeFilter(other -> other.equals(node) || !node.isReady());
-                sockets.add(socket);
-                if (node.equals(firstNode)) {
-                  writeFor(WRITE_INTERVAL);
-                }
-              });
-    }
-
-    /** Returns the longest wait of a write so far, those that still wait included. */
-    Duration writeFor(Duration duration) {
-      for (long count = duration.dividedBy(WRITE_INTERVAL); count > 0; count--) {
-        for (SocketClient socket : sockets) {
-          if (sendNanos.putIfAbsent(socket, getNowNanos()) == null) {
-            socket.write(
-                Command.Kind.WRITE, 0, PADDING_BYTES, _ -> recordWait(sendNanos.remove(socket)));
-          }
-        }
-        cluster.runFor(WRITE_INTERVAL);
-      }
-      sendNanos.values().forEach(this::recordWait);
-      return Duration.ofNanos(maxWaitNanos);
-    }
-
-    private void recordWait(long startNanos) {
-      maxWaitNanos = Math.max(maxWaitNanos, getNowNanos() - startNanos);
-    }
-
-    private long getNowNanos() {
-      return cluster.getFleet().getWorld().getNowNanos();
-    }
-  }
+  /** The clients' longest wait, and the withdrawals beyond one for each affected node. */
+  private record FaultResult(Duration maxWait, long excessWithdrawalCount) {}
 
   static Stream<Arguments> listFaultsAndNodeCounts() {
     return Stream.concat(
         Stream.of(LastingFault.values())
+            .filter(fault -> fault != LastingFault.PACKET_LOSS && fault != LastingFault.SLOW_CPU)
             .flatMap(fault -> Stream.of(Arguments.of(fault, 3), Arguments.of(fault, 5))),
         Stream.of(
                 LastingFault.LARGE_FRAMES_LOST,
@@ -130,7 +82,65 @@ class PartialFailureScenarioTest {
   @ParameterizedTest
   @MethodSource("listFaultsAndNodeCounts")
   void servesEveryClientDuringAPartialFault(LastingFault fault, int nodeCount) {
-    var cluster = SimulatedCluster.startNodes(nodeCount, SEED);
+    FaultResult result = runPartialFault(fault, nodeCount, SEED);
+
+    assertThat(result.maxWait()).isLessThan(SERVICE_TIMEOUT);
+    assertThat(result.excessWithdrawalCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PACKET_LOSS", "SLOW_CPU"})
+  void servesEveryClientWithMostSeedsDuringARandomFault(LastingFault fault) {
+    List<FaultResult> results = streamResults(fault, SAMPLE_SEED_COUNT).toList();
+
+    assertThat(results)
+        .filteredOn(result -> result.maxWait().compareTo(SERVICE_TIMEOUT) < 0)
+        .hasSizeGreaterThan(SAMPLE_SEED_COUNT / 2);
+    assertThat(results)
+        .filteredOn(result -> result.excessWithdrawalCount() == 0)
+        .hasSizeGreaterThan(SAMPLE_SEED_COUNT / 2);
+    for (FaultResult result : results.subList(0, 2)) {
+      assertThat(result.maxWait()).isLessThan(SERVICE_TIMEOUT.multipliedBy(2));
+      assertThat(result.excessWithdrawalCount()).isLessThanOrEqualTo(1);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(message = "the longest wait")
+  void servesEveryClientWhileANodeLosesPackets() {
+    assertThatAllAreServed(streamResults(LastingFault.PACKET_LOSS, MAX_SEED_COUNT));
+  }
+
+  @Test
+  @ExpectedFailure(message = "the repeated withdrawals")
+  void nodeThatLosesPacketsWithdrawsOnce() {
+    streamResults(LastingFault.PACKET_LOSS, MAX_SEED_COUNT)
+        .forEach(
+            result ->
+                assertThat(result.excessWithdrawalCount()).as("the repeated withdrawals").isZero());
+  }
+
+  /** About one seed in 50 fails. */
+  @Test
+  @Tag("long")
+  @ExpectedFailure(message = "the longest wait")
+  void servesEveryClientWhileANodeIsAHundredTimesSlower() {
+    assertThatAllAreServed(streamResults(LastingFault.SLOW_CPU, 5 * MAX_SEED_COUNT));
+  }
+
+  private static void assertThatAllAreServed(Stream<FaultResult> results) {
+    results.forEach(
+        result -> assertThat(result.maxWait()).as("the longest wait").isLessThan(SERVICE_TIMEOUT));
+  }
+
+  /** The runs alternate between 3 and 5 nodes. */
+  private static Stream<FaultResult> streamResults(LastingFault fault, int seedCount) {
+    return IntStream.range(0, seedCount)
+        .mapToObj(index -> runPartialFault(fault, 3 + index % 2 * 2, SEED + index));
+  }
+
+  private static FaultResult runPartialFault(LastingFault fault, int nodeCount, long seed) {
+    var cluster = SimulatedCluster.startNodes(nodeCount, seed);
     Fleet fleet = cluster.getFleet();
     SimulatedNode node = cluster.getNodes().getFirst();
     var writers = new Writers(cluster);
@@ -141,15 +151,12 @@ class PartialFailureScenarioTest {
     writers.addObject(node);
     Duration maxWait = writers.writeFor(Duration.ofSeconds(10));
 
-    // Losses are random, so both their detection and the node's return are too.
-    boolean isRandom = fault == LastingFault.PACKET_LOSS;
-    assertThat(maxWait).isLessThan(SERVICE_TIMEOUT.multipliedBy(isRandom ? 2 : 1));
     List<SimulatedNode> affected = fault.listAffectedNodes(fleet, node);
     assertThat(fleet.getNodes()).allMatch(each -> each.isReady() || affected.contains(each));
-    assertThat(cluster.getEventCount("node_withdrawn"))
-        .isLessThanOrEqualTo(isRandom ? 2 : affected.size());
+    long excessCount = Math.max(0, cluster.getEventCount("node_withdrawn") - affected.size());
     endFault.run();
     fleet.runUntilSettled(Duration.ofSeconds(30));
+    return new FaultResult(maxWait, excessCount);
   }
 
   @Test
@@ -225,8 +232,22 @@ class PartialFailureScenarioTest {
 
   @ParameterizedTest
   @ValueSource(doubles = {0.05, 0.15, 0.3})
-  void noNodeResignsIfAllLosePackets(double lossRate) {
-    var cluster = SimulatedCluster.startNodes(3, SEED);
+  void noNodeResignsWithMostSeedsIfAllLosePackets(double lossRate) {
+    assertThat(LongStream.range(SEED, SEED + SAMPLE_SEED_COUNT))
+        .filteredOn(seed -> countResignationsInPacketLoss(lossRate, seed) == 0)
+        .hasSizeGreaterThan(SAMPLE_SEED_COUNT / 2);
+  }
+
+  @Test
+  @ExpectedFailure(message = "the resignations")
+  void noNodeResignsIfAllLosePackets() {
+    for (long seed = SEED; seed < SEED + MAX_SEED_COUNT; seed++) {
+      assertThat(countResignationsInPacketLoss(0.15, seed)).as("the resignations").isZero();
+    }
+  }
+
+  private static long countResignationsInPacketLoss(double lossRate, long seed) {
+    var cluster = SimulatedCluster.startNodes(3, seed);
     var writers = new Writers(cluster);
     var faults = new FrameFaults();
     faults.packetLossRate = lossRate;
@@ -235,8 +256,7 @@ class PartialFailureScenarioTest {
         .getNodes()
         .forEach(node -> cluster.getFleet().getNetwork().setFrameFaults(node.getIndex(), faults));
     writers.writeFor(Duration.ofSeconds(60));
-
-    assertThat(cluster.getEventCount("incarnation_resigned")).isZero();
+    return cluster.getEventCount("incarnation_resigned");
   }
 
   @ParameterizedTest

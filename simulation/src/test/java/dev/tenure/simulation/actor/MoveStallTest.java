@@ -22,21 +22,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** How long the writes of a moving object wait, in virtual time and with the latencies of S3. */
 class MoveStallTest {
   private static final int STEP_MILLIS = 2;
 
-  /** With journal files of the real size: recycling hundreds of small ones would delay commits. */
-  private final ObjectFleet objects =
-      new ObjectFleet(
-          1,
-          ClusterConfig.createDefault(),
-          ActivationConfig.createDefault(),
-          ActorConfig.createDefault(),
-          ObjectDefinition.of("test", Board::new));
-
-  private final SimulatedNode owner = objects.fleet.getNodes().getFirst();
+  private ObjectFleet objects;
+  private SimulatedNode owner;
   private final List<Writer> writers = new ArrayList<>();
   private int nowMillis;
 
@@ -76,18 +70,31 @@ class MoveStallTest {
 
   @Test
   void drainStallsEachBusyObjectForTheWritesOfItsHeadAndWitness() {
-    openObjects(400, 0);
+    openObjects(1, 400, 0);
 
     List<Integer> stalls = measureDrain(20, 200);
 
-    assertThat(stalls.get(stalls.size() / 2)).as("p50").isLessThan(160);
-    assertThat(stalls.get(stalls.size() * 99 / 100)).as("p99").isLessThan(350);
+    assertThat(stalls.get(stalls.size() / 2)).as("p50").isLessThan(100);
+    assertThat(stalls.get(stalls.size() * 99 / 100)).as("p99").isLessThan(300);
     assertThat(stalls.getLast()).isLessThan(1000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400, 0, 20, 200", "30, 3, 4, 4000"})
+  @ExpectedFailure(message = "p50")
+  void drainStallsEachBusyObjectForOneBucketWrite(
+      int objectCount, int stateMebibytes, int intervalMillis, int writeBytes) {
+    openObjects(1, objectCount, stateMebibytes);
+
+    List<Integer> stalls = measureDrain(intervalMillis, writeBytes);
+
+    assertThat(stalls.get(stalls.size() / 2)).as("p50").isLessThan(65);
+    assertThat(stalls.get(stalls.size() * 99 / 100)).as("p99").isLessThan(250);
   }
 
   @Test
   void largeObjectsWithMuchTrafficStallNoLonger() {
-    openObjects(30, 3);
+    openObjects(1, 30, 3);
 
     List<Integer> stalls = measureDrain(4, 4000);
 
@@ -100,7 +107,7 @@ class MoveStallTest {
   @Test
   @ExpectedFailure(message = "the slowest stall")
   void noMoveStallsForAQuarterOfASecond() {
-    openObjects(400, 0);
+    openObjects(1, 400, 0);
 
     assertThat(measureDrain(20, 200).getLast()).as("the slowest stall").isLessThan(250);
   }
@@ -108,7 +115,7 @@ class MoveStallTest {
   /** With S3's latency, one request alone can take 240 ms, and would hide further round trips. */
   @Test
   void noLargeObjectStallsForAFurtherRoundTrip() {
-    openObjects(30, 3);
+    openObjects(1, 30, 3);
     for (SimulatedNode node : objects.fleet.getNodes()) {
       node.getBucketFaults().hasS3Latency = false;
       node.getBucketFaults().addedOneWayNanos = Duration.ofMillis(20).toNanos();
@@ -119,8 +126,20 @@ class MoveStallTest {
     assertThat(stalls.getLast()).as("the slowest stall, with round trips of 40 ms").isLessThan(120);
   }
 
-  /** Activates objects on {@link #owner}, each with a writer on another node. */
-  private void openObjects(int objectCount, int stateMebibytes) {
+  /**
+   * Starts a fleet, and activates objects on {@link #owner}, each with a writer on another node.
+   */
+  private void openObjects(long seed, int objectCount, int stateMebibytes) {
+    // With journal files of the real size: recycling hundreds of small ones would delay commits.
+    objects =
+        new ObjectFleet(
+            seed,
+            ClusterConfig.createDefault(),
+            ActivationConfig.createDefault(),
+            ActorConfig.createDefault(),
+            ObjectDefinition.of("test", Board::new));
+    owner = objects.fleet.getNodes().getFirst();
+    writers.clear();
     for (int index = 0; writers.size() < objectCount; index++) {
       var id = new ObjectId("test", "board-" + index);
       if (objects.findOwner(id).equals(owner)) {

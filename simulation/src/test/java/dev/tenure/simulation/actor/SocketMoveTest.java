@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Objects and the library's sockets move together, while every client writes. */
 class SocketMoveTest {
@@ -146,7 +147,7 @@ class SocketMoveTest {
       restartZone(zoneIndex);
     }
     // In a large fleet, a few objects are still following their sockets.
-    objects.runFor(Duration.ofSeconds(30));
+    objects.runFor(Duration.ofSeconds(nodeCount > 15 ? 5 : 0));
 
     checkUndisrupted();
   }
@@ -265,11 +266,23 @@ class SocketMoveTest {
         .isLessThan(users.size());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10, 11, 17})
+  void movesForwardedSocketsToTheirOwnersInAScaleOutOfNodesWithOneShard(int delaySeconds) {
+    objects.fleet.setShardCounts(List.of(1));
+    objects.fleet.getNodes().forEach(SimulatedNode::kill);
+    objects.fleet.getNodes().forEach(SimulatedNode::start);
+    objects.waitUntilSettled();
+
+    checkScaleOutWithForwardedSockets(Duration.ofSeconds(delaySeconds));
+  }
+
+  /** A socket on another shard than its object does not learn that it may join the others. */
   @Test
   @ExpectedFailure(message = "the forwarded sockets after the scale-out")
   void movesForwardedSocketsToTheirOwnersInAScaleOut() {
-    // Only some schedules fail.
-    for (int delaySeconds = 10; delaySeconds < 18; delaySeconds++) {
+    // About a third of the schedules fail.
+    for (int delaySeconds = 10; delaySeconds < 50; delaySeconds++) {
       new SocketMoveTest().checkScaleOutWithForwardedSockets(Duration.ofSeconds(delaySeconds));
     }
   }

@@ -24,7 +24,9 @@ class TakeoverOrderScenarioTest {
     var notes = new NoteFleet(3, ActivationConfig.createDefault(), format);
     SimulatedNode dead = notes.fleet.getNodes().getFirst();
     var clients = new ArrayList<SimulatedClient>();
-    for (int index = 0; clients.size() < 300; index++) {
+    // An heir waits for no bucket write, and starts 300 objects in the time of one failover.
+    int objectCount = hasHeirs ? 900 : 300;
+    for (int index = 0; clients.size() < objectCount; index++) {
       ObjectId id = NoteFleet.getId(index);
       notes.put(id, "a", "1");
       if (notes.findOwner(id).equals(dead)) {
@@ -49,21 +51,25 @@ class TakeoverOrderScenarioTest {
     assertThat(startedCount).isLessThanOrEqualTo(64);
     var results = new ArrayList<CallResult>();
     clients
-        .subList(290, 300)
+        .subList(objectCount - 10, objectCount)
         .forEach(client -> client.getSession().send(new byte[1], results::add));
     notes.fleet.runFor(Duration.ofMillis(50));
     assertThat(notes.getEventCount("state_prefetched") - startedCount).isBetween(5L, 10L);
 
-    notes.fleet.getNodes().forEach(node -> node.getBucketFaults().clear());
-
-    notes.waitUntil("the writes are answered", () -> results.size() == 10);
-
-    // An heir waits for no bucket write, so its idle objects may have started by now.
-    if (!hasHeirs) {
-      assertThat(notes.getEventCount("object_claimed_with_tail")).isLessThan(lostCount);
+    for (SimulatedNode node : notes.fleet.getNodes()) {
+      node.getBucketFaults().clear();
+      // With S3's latency, one slow request of a write would outlast all starts of the heirs.
+      node.getBucketFaults().hasS3Latency = !hasHeirs;
+      node.getBucketFaults().addedOneWayNanos = Duration.ofMillis(hasHeirs ? 20 : 0).toNanos();
     }
+
+    // An heir starts all idle objects without the bucket, while a write or two still need a read.
+    notes.waitUntil("the writes are answered", () -> results.size() >= (hasHeirs ? 8 : 10));
+
+    String startEvent = hasHeirs ? "object_inherited" : "object_claimed_with_tail";
+    assertThat(notes.getEventCount(startEvent)).isLessThan(lostCount);
     notes.fleet.runFor(Duration.ofSeconds(2));
-    assertThat(notes.getEventCount(hasHeirs ? "object_inherited" : "object_claimed_with_tail"))
-        .isEqualTo(lostCount);
+    assertThat(notes.getEventCount(startEvent)).isEqualTo(lostCount);
+    assertThat(results).hasSize(10);
   }
 }

@@ -13,6 +13,7 @@ import dev.tenure.harness.cluster.ApplicationJars;
 import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
+import dev.tenure.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -39,6 +40,8 @@ class WritingContinuationsTest {
   /** Stores 6 MB for each of four replies of 1 MB. */
   @ObjectType(value = "writer", access = AccessRule.Public.class)
   public static final class Writer implements DurableObject {
+    static final byte[] STATIC_ARRAY = new byte[Integer.getInteger("writer.staticBytes", 0)];
+
     private final ObjectContext context;
     private int replyCount;
 
@@ -73,19 +76,34 @@ class WritingContinuationsTest {
 
   @Test
   void keepsEveryNodeRunning(@TempDir Path directory) throws IOException, InterruptedException {
+    runRounds(directory, 0);
+  }
+
+  /** About every fourth round fails. */
+  @Test
+  @ExpectedFailure(message = "a node has exhausted its heap")
+  void keepsEveryNodeRunningBesideAStaticArray(@TempDir Path directory)
+      throws IOException, InterruptedException {
+    runRounds(directory, 48_000_000);
+  }
+
+  private static void runRounds(Path directory, int staticBytes)
+      throws IOException, InterruptedException {
     Path jar = directory.resolve("writer.jar");
     ApplicationJars.writeJar(jar, List.of(Writer.class));
     for (int round = 0; round < ROUND_COUNT; round++) {
-      runRound(Files.createDirectory(directory.resolve("round" + round)), jar);
+      runRound(Files.createDirectory(directory.resolve("round" + round)), jar, staticBytes);
     }
   }
 
-  private static void runRound(Path directory, Path jar) throws IOException, InterruptedException {
+  private static void runRound(Path directory, Path jar, int staticBytes)
+      throws IOException, InterruptedException {
     var options =
         new ClusterOptions(directory)
             .setNodeCount(3)
             .setApplicationJar(jar)
-            .setNodeJavaOptions("-Xmx256m -XX:ActiveProcessorCount=4");
+            .setNodeJavaOptions(
+                "-Xmx256m -XX:ActiveProcessorCount=4 -Dwriter.staticBytes=" + staticBytes);
     try (LocalCluster cluster = LocalCluster.start(options);
         var client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       for (int index = 0; index < OBJECT_COUNT; index++) {
