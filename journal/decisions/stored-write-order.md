@@ -11,6 +11,7 @@ Waiting for them keeps the order, but a phone freezes background tabs for days, 
 | Move the queue to a new lock when its holder's heartbeat stops | Chosen. |
 
 The heartbeat is a Web Lock whose name changes every second, so it costs no write. Libraries without one are waited for, and never taken over.
+The first version renewed it only outside the 3 s for which `open` reserves queues, and seed 304 of the order test took over from a running tab.
 The move and its record commit together. A write that is stored as unsent is sent only after a save, and each save reads that record first.
 If saves fail, the holder sends on for an hour after a gap in its own heartbeat, which deduplication covers, and then stops.
 

@@ -444,6 +444,9 @@ export class TenureClient extends Emitter<ClientEvents> {
       this.#observePosition(frame.position);
     }
     this.#handleFrame(frame);
+    if (this.status === 'connected') {
+      this.#store?.recordAdmission();
+    }
     this.#scheduleFlush();
   }
 

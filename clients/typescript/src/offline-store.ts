@@ -62,7 +62,7 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
   readonly #openedAtMillis = Date.now();
   #lockName = '';
   #endedQueues: EndedQueues;
-  /** When the object last admitted the client, or else when the store was opened. */
+  /** When the client last got a frame on an admitted socket, or else when the store was opened. */
   #admittedAtMillis = this.#openedAtMillis;
   #loadedMirrors: LoadedMirror[] = [];
   #client: SaverClient | undefined;
@@ -208,8 +208,12 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
   }
 
   /** @internal */
-  handleWelcome(): void {
+  recordAdmission(): void {
     this.#admittedAtMillis = Date.now();
+  }
+
+  /** @internal */
+  handleWelcome(): void {
     this.#saver.poll();
   }
 

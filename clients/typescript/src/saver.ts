@@ -229,6 +229,7 @@ export class Saver {
     if (performance.now() >= this.#reservedUntilMillis) {
       this.queues.releaseIdleQueues();
     }
+    this.queues.renewLocks();
     if (this.#hasWork) {
       const isWaiting =
         this.queues.hasIdleQueues ||

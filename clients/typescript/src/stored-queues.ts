@@ -255,6 +255,10 @@ export class StoredQueues {
         }
       }
     }
+  }
+
+  /** Releases the locks that have no queue, and shows other pages that this one is not frozen. */
+  renewLocks(): void {
     void this.#updateLocks();
   }
 

@@ -1014,6 +1014,20 @@ test.each([
   },
 );
 
+test('takes over no write from a running tab that keeps opening stores', async () => {
+  const resumer = await openBlockedResumer();
+  const answer = (await browser.openTab()).client.send('a/title=new');
+
+  for (let count = 0; count < 5; count++) {
+    await browser.waitFor(createStoreFactory(resumer).openStore());
+    await browser.advanceTime(1000);
+  }
+
+  expect(listAppliedPayloads()).toEqual(['a/first=1']);
+  resumer.resolveToken('first');
+  await browser.waitFor(Promise.all([...resumer.client.resumedWrites, answer]));
+});
+
 test.each(['none', 'unavailable'] as const)(
   'a frozen tab does not repeat a write that was taken over a day ago, with the fault %s',
   async (fault) => {
@@ -1529,6 +1543,22 @@ test('a disconnected tab does not save a revoked mirror again, and an admitted o
   browser.object.setRefusal('first', undefined);
   browser.network.setOnline(true);
   await openSyncedTab();
+  expect(await countStoredEntries()).toBe(2);
+});
+
+test("a tab that stayed connected saves its last write after another tab's refusal", async () => {
+  const tab = await openSyncedTab();
+  browser.object.setRefusal('expired', 'unauthorized');
+  const refused = await openClient(browser.openPage(), { token: 'expired' });
+  await browser.waitUntil(() => refused.client.status === 'closed');
+  await browser.advanceTime(1000);
+
+  tab.client
+    .getMirror('a/')
+    .on('change', () => void Promise.resolve().then(() => tab.client.close()));
+  await browser.waitFor(Promise.allSettled([tab.client.send('a/second=1')]));
+  await browser.waitFor(tab.store.flush());
+
   expect(await countStoredEntries()).toBe(2);
 });
 
