@@ -84,7 +84,11 @@ final class Maintenance<R extends ResidentObject> {
     } else if (isCheckpointDue(object) || (isIdle && object.getBufferedBytes() > 0)) {
       // A checkpoint can store a snapshot only while the state is in memory.
       object.requestCheckpoint();
-    } else if (isIdle && !object.isWritingImage() && object.tryStartHibernation(() -> {})) {
+    } else if (isIdle
+        && !object.isWritingImage()
+        // An eviction counts on the queued images, and its own wait behind them.
+        && !host.images().isBacklogged()
+        && object.tryStartHibernation(() -> {})) {
       keptClaimCount++;
     }
     boolean isKept = object.isWritingImage() || object.isHibernating();
