@@ -10,6 +10,8 @@ import dev.tenure.simulation.workload.Ledger;
 import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A bucket that is slow for all nodes, or a fault of one node, must not make others fail. */
@@ -19,93 +21,118 @@ class OverloadScenarioTest {
   @Test
   @ExpectedFailure(message = "the activations that are refused")
   void activatesObjectsWhileEachBucketRequestTakesOverASecond() {
-    var cluster = SimulatedCluster.startNodes(3, 1);
-    cluster
-        .getNodes()
-        .forEach(
-            node -> node.getBucketFaults().addedOneWayNanos = Duration.ofMillis(600).toNanos());
+    runWithEachSeed(
+        seed -> {
+          var cluster = SimulatedCluster.startNodes(3, seed);
+          cluster
+              .getNodes()
+              .forEach(
+                  node ->
+                      node.getBucketFaults().addedOneWayNanos = Duration.ofMillis(600).toNanos());
 
-    assertThatNoActivationIsRefused(cluster);
+          assertThatNoActivationIsRefused(cluster);
+        });
   }
 
   @Test
   @ExpectedFailure(message = "the activations that are refused")
   void activatesObjectsWhileAllNodesLackTheCpu() {
-    var cluster = SimulatedCluster.startNodes(3, 1);
-    for (SimulatedNode node : cluster.getNodes()) {
-      node.getBucketFaults().hasS3Latency = true;
-      new CpuThrottle(cluster.getFleet().getWorld(), node, 60, false).start();
-    }
+    runWithEachSeed(
+        seed -> {
+          var cluster = SimulatedCluster.startNodes(3, seed);
+          for (SimulatedNode node : cluster.getNodes()) {
+            node.getBucketFaults().hasS3Latency = true;
+            new CpuThrottle(cluster.getFleet().getWorld(), node, 60, false).start();
+          }
 
-    assertThatNoActivationIsRefused(cluster);
+          assertThatNoActivationIsRefused(cluster);
+        });
   }
 
   @Test
   @ExpectedFailure(message = "the uploads of probes")
   void probesAtMostOnceASecondForANodeWhoseRequestsTimeOut() {
-    var cluster = SimulatedCluster.startNodes(5, 1);
-    var writers = new Writers(cluster);
-    SimulatedNode slowNode = cluster.getNodes().getFirst();
-    cluster.getNodes().forEach(node -> node.getTraffic().resetCounts());
+    runWithEachSeed(
+        seed -> {
+          var cluster = SimulatedCluster.startNodes(5, seed);
+          var writers = new Writers(cluster);
+          SimulatedNode slowNode = cluster.getNodes().getFirst();
+          cluster.getNodes().forEach(node -> node.getTraffic().resetCounts());
 
-    slowNode.getBucketFaults().outage = BucketFaults.Outage.HANG;
-    writers.writeFor(Duration.ofSeconds(5));
+          slowNode.getBucketFaults().outage = BucketFaults.Outage.HANG;
+          writers.writeFor(Duration.ofSeconds(5));
 
-    assertThat(countRequests(cluster.getNodesExcept(slowNode), "PUT probe"))
-        .as("the uploads of probes by 4 healthy nodes in 5 s")
-        .isLessThanOrEqualTo(4 * 5);
+          assertThat(countRequests(cluster.getNodesExcept(slowNode), "PUT probe"))
+              .as("the uploads of probes by 4 healthy nodes in 5 s")
+              .isLessThanOrEqualTo(4 * 5);
+        });
   }
 
   @Test
   @ExpectedFailure(message = "the uploads of checkpoints")
   void uploadsNoCheckpointsWhileTheLeaseCannotBeRenewed() {
-    var cluster = SimulatedCluster.startNodes(3, 1);
-    var objectId = Ledger.getObjectId(0);
-    var socket = cluster.connectSocket(objectId);
-    cluster.writeAndWaitForAck(socket);
-    cluster.startBucketOutage();
-    cluster.runFor(Duration.ofSeconds(5));
-    cluster.getNodes().forEach(node -> node.getTraffic().resetCounts());
+    runWithEachSeed(
+        seed -> {
+          var cluster = SimulatedCluster.startNodes(3, seed);
+          var objectId = Ledger.getObjectId(0);
+          var socket = cluster.connectSocket(objectId);
+          cluster.writeAndWaitForAck(socket);
+          cluster.startBucketOutage();
+          cluster.runFor(Duration.ofSeconds(5));
+          cluster.getNodes().forEach(node -> node.getTraffic().resetCounts());
 
-    for (int count = 0; count < 20; count++) {
-      cluster.waitForAnswer(onAnswer -> socket.write(Command.Kind.WRITE, 0, 500_000, onAnswer));
-    }
-    cluster.runFor(Duration.ofSeconds(10));
+          for (int count = 0; count < 20; count++) {
+            cluster.waitForAnswer(
+                onAnswer -> socket.write(Command.Kind.WRITE, 0, 500_000, onAnswer));
+          }
+          cluster.runFor(Duration.ofSeconds(10));
 
-    assertThat(countRequests(cluster.getNodes(), "PUT history"))
-        .as("the uploads of checkpoints in a known outage")
-        .isZero();
+          assertThat(countRequests(cluster.getNodes(), "PUT history"))
+              .as("the uploads of checkpoints in a known outage")
+              .isZero();
+        });
   }
 
   @Test
   @ExpectedFailure(message = "the readiness of the node without the bucket")
   void nodeWithoutTheBucketWithdrawsWhileAnotherWaitsToReturn() {
-    var cluster = SimulatedCluster.startNodes(3, 1);
-    var writers = new Writers(cluster);
-    SimulatedNode returning = cluster.getNodes().getFirst();
-    SimulatedNode failing = cluster.getNodes().getLast();
-    for (int count = 0; count < 4; count++) {
-      cluster.waitUntilSettled();
-      cluster.runFor(Duration.ofSeconds(2));
-      cluster.isolateNodes(returning);
-      cluster.waitUntil("the node withdraws", () -> !returning.isReady());
-      cluster.runFor(Duration.ofSeconds(3));
-      cluster.healNetwork();
-    }
-    writers.writeFor(Duration.ofSeconds(6));
+    runWithEachSeed(
+        seed -> {
+          var cluster = SimulatedCluster.startNodes(3, seed);
+          var writers = new Writers(cluster);
+          SimulatedNode returning = cluster.getNodes().getFirst();
+          SimulatedNode failing = cluster.getNodes().getLast();
+          for (int count = 0; count < 4; count++) {
+            cluster.waitUntilSettled();
+            cluster.runFor(Duration.ofSeconds(2));
+            cluster.isolateNodes(returning);
+            cluster.waitUntil("the node withdraws", () -> !returning.isReady());
+            cluster.runFor(Duration.ofSeconds(3));
+            cluster.healNetwork();
+          }
+          writers.writeFor(Duration.ofSeconds(6));
 
-    failing.getBucketFaults().outage = BucketFaults.Outage.HANG;
-    writers.writeFor(Duration.ofSeconds(15));
+          failing.getBucketFaults().outage = BucketFaults.Outage.HANG;
+          writers.writeFor(Duration.ofSeconds(15));
 
-    assertThat(failing.isReady()).as("the readiness of the node without the bucket").isFalse();
+          assertThat(failing.isReady())
+              .as("the readiness of the node without the bucket")
+              .isFalse();
+        });
   }
 
   @Test
   @ExpectedFailure(message = "the withdrawals of healthy nodes")
   void onlyAnIsolatedNodeWithdrawsAfterAPartitionOfTheOthers() {
-    for (int seed = 1; seed <= MAX_SEED_COUNT; seed++) {
-      assertThat(countHealthyWithdrawals(seed)).as("the withdrawals of healthy nodes").isZero();
-    }
+    runWithEachSeed(
+        seed -> {
+          assertThat(countHealthyWithdrawals(seed)).as("the withdrawals of healthy nodes").isZero();
+        });
+  }
+
+  /** It ends at the first seed that fails. */
+  private static void runWithEachSeed(LongConsumer scenario) {
+    LongStream.rangeClosed(1, MAX_SEED_COUNT).forEach(scenario);
   }
 
   private static long countHealthyWithdrawals(long seed) {
