@@ -5,12 +5,14 @@ import * as timers from 'node:timers';
 import { setImmediate } from 'node:timers/promises';
 import { inspect } from 'node:util';
 import { expect, test, vi } from 'vitest';
-import { runOutsideObject } from '../src/worker/input-gate.js';
+import { getCurrentSection, runOutsideObject } from '../src/worker/input-gate.js';
 import { Channel, FrameBlob } from '../src/worker/channel.js';
-import { getConnections } from '../src/worker/modules/tenure-objects.js';
+import { deleteObject, getConnections } from '../src/worker/modules/tenure-objects.js';
 import { Instance, type ObjectClass } from '../src/worker/objects/instance.js';
 import type { DurableObjectState } from '../src/worker/objects/object-state.js';
 import type { ActivateMessage, WireSocket } from '../src/worker/protocol.js';
+import { Section } from '../src/worker/section.js';
+import { runWhenAdmitted } from '../src/worker/web/promise.js';
 
 vi.mock('node:timers', { spy: true });
 
@@ -120,4 +122,45 @@ test("refuses storage to a callback of Node.js inside another event's transactio
 
   expect(() => runOutsideObject(() => instance.store.get('key'))).toThrow('exclusive access');
   instance.committer.close('the test has ended');
+});
+
+test('sends a large response with the deletion that would otherwise drop it', async () => {
+  class Download {
+    constructor(readonly state: DurableObjectState) {}
+
+    fetch(): Response {
+      deleteObject(this.state);
+      return new Response(new Uint8Array(2 << 20));
+    }
+  }
+  const { instance, listCommits } = activateInstance(Download, {});
+  const request = { method: 'GET', url: 'http://object/', headers: [], body: [0, 0] as const };
+  const principal = { name: 'ada', claims: {} };
+
+  instance.enqueueEvent({ id: 1, kind: 'request', request, principal }, EMPTY_BLOB);
+
+  const findDeletion = () => listCommits().find(({ ops }) => ops.length > 0);
+  await expect.poll(() => findDeletion()?.results[0]?.response?.body.length).toBe(2 << 20);
+});
+
+test("runs another user's woken code before the section that follows the wake-up", async () => {
+  const { instance } = activateInstance(Object, {});
+  const { gate } = instance;
+  const steps: string[] = [];
+  const follower = { section: new Section(gate, 'root'), origin: { principalName: 'bob' } };
+  gate.enqueueEvent(() => Object.assign(follower, { section: getCurrentSection() }), {});
+
+  gate.enqueueEvent(
+    () => {
+      void gate.runExclusively('block', async () => {
+        steps.push('section starts');
+        await runPendingTasks();
+        steps.push('section ends');
+      });
+      runWhenAdmitted((step) => steps.push(step), 'woken', follower);
+    },
+    { principalName: 'ada' },
+  );
+
+  await expect.poll(() => steps).toEqual(['woken', 'section starts', 'section ends']);
 });

@@ -299,7 +299,13 @@ export class InputGate {
 
   #addTask(queue: 'priorityTasks' | 'tasks', task: Task): void {
     if (!this.#isClosed) {
-      task.context.section.findOpenAncestor()[queue].push(task);
+      const tasks = task.context.section.findOpenAncestor()[queue];
+      if (queue === 'priorityTasks' && task.isContinuation) {
+        // Woken code stands for a microtask, so it precedes the sections that have yet to start.
+        tasks.splice(tasks.findLastIndex(({ isContinuation }) => isContinuation) + 1, 0, task);
+      } else {
+        tasks.push(task);
+      }
       this.#scheduleTasks();
     }
   }

@@ -268,7 +268,12 @@ export class Committer implements GateOwner, Suspect {
       // An asynchronous transaction holds back everything but the releases of earlier commits.
       const isHeld = this.store.hasSavepoint;
       const ops = isHeld ? [] : this.#largeMessages.convertOperations(this.store.takeOperations());
-      const results = isHeld ? [] : this.#takeSmallResults();
+      // No commit follows a deletion. If the node refuses a response, it refuses the deletion too.
+      const isLast = ops.some(([name]) => name === 'deleteObject');
+      if (isLast) {
+        this.#separateResults.splice(0).forEach((result) => this.#sendResult(result));
+      }
+      const results = isHeld ? [] : isLast ? this.#results.splice(0) : this.#takeSmallResults();
       const { eventId, principalName } = this.#origin ?? {};
       // The last writes of a request commit with its result, which follows even a deletion.
       const event = this.#event?.id ?? results.find((result) => result.event === eventId)?.event;
@@ -302,9 +307,15 @@ export class Committer implements GateOwner, Suspect {
     });
   }
 
+  #sendResult(result: Result): void {
+    const event = this.#event;
+    this.#sendCommit({ event: result.event, ops: [], results: [result], wantsRelease: false });
+    this.#event = event;
+  }
+
   #sendSeparateResults(): void {
     for (let result; !this.#window.isFull && (result = this.#separateResults.shift());) {
-      this.#sendCommit({ event: result.event, ops: [], results: [result], wantsRelease: false });
+      this.#sendResult(result);
     }
     if (this.#window.needsCheckpoint) {
       this.#sendCommit({ event: undefined, ops: [], results: [], wantsRelease: true });
