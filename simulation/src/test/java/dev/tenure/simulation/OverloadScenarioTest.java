@@ -42,7 +42,7 @@ class OverloadScenarioTest {
           var cluster = SimulatedCluster.startNodes(3, seed);
           for (SimulatedNode node : cluster.getNodes()) {
             node.getBucketFaults().hasS3Latency = true;
-            new CpuThrottle(cluster.getFleet().getWorld(), node, 60, false).start();
+            new CpuThrottle(cluster.getFleet().getWorld(), node, 100, false).start();
           }
 
           assertThatNoActivationIsRefused(cluster);
