@@ -66,7 +66,7 @@ class DiskDamageScenarioTest {
   @Test
   void returningDiskDeclaresAndSalvagesItsLastWriteAfterARollback() {
     // An unsynced commit mark survives the power loss with a probability of one half.
-    for (int seed = 1; seed <= 8; seed++) {
+    for (int seed = 1; seed <= 24; seed++) {
       startCluster(seed);
       checkSalvageAfterRollback();
     }
