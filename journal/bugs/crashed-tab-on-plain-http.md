@@ -18,3 +18,5 @@ with which every other request started, until its tab ended. Such a request cann
 A request that queues only the deletion, and opens the database after it, might avoid the first. That was not tried.
 
 **Test.** `unsent-edits.test.ts`, "sends the edits of a crashed tab on plain HTTP", is expected to fail.
+
+**Later.** No test of this entry is an expected failure any more.

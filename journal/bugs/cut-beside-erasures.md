@@ -14,3 +14,5 @@
   can be shown to match. `findsACutWhileASenderWithSeveralTargetsAndItsTargetKeepPurging` is the expected failure.
   An inbox entry shows the first order of each range, but not the orders inside one, and the sender's state does not keep the last removed order for each target. A fix needs more in the stored state, or the erased records from the logs.
 - Before format 4 is enabled, a [message between two deleted objects](cut-missed-message-between-deleted-objects.md) is not checked.
+
+**Later.** No test of this entry is an expected failure any more.

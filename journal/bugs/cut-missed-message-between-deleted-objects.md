@@ -8,3 +8,5 @@
 - **Rejected.** Moving only the objects that the cut holds alive, or that have a visible message, would let unrelated short-lived objects pass.
   But a message can be forwarded through any number of them, and the last one's receiver need not have reached the bucket. Their tombstones equal those of unrelated ones.
 - **Test.** `ErasureDuringCutTest.includesBothEndsOfAMessageBetweenDeletedObjectsInFormat3` is expected to fail.
+
+**Later.** No test of this entry is an expected failure any more.

@@ -11,3 +11,5 @@
   lost a confirmed write without a record in two ways: a lost head was put back after the scan had passed it, or a client's read replaced the witness of a lost head.
   In both, the log's intact disk returned afterwards. A scan is therefore no lasting evidence.
 - **Tests.** `drainsTheLogAfterItsObjectsAreDeleted` in `DamagedSegmentTest` and `DamagedLastSegmentTest` is expected to fail.
+
+**Later.** No test of this entry is an expected failure any more.

@@ -22,3 +22,5 @@ them, and a tombstone has dropped the loss entries of its head.
 
 **Tests.** `BucketCommandsTest.verifyReportsADamagedSalvageSegment`, `KeptSalvageTest.deletesAnUnrelatedObjectAlthoughASalvageSegmentIsDamaged` and
 `erasureStoresTheMissingIndexOfASalvageSegment`. `deletesAnUnrelatedObjectBesideADamagedSegmentWithoutAnIndex` is an expected failure.
+
+**Later.** No test of this entry is an expected failure any more.

@@ -1,9 +1,9 @@
-# A disconnected tab's writes outlived `object_deleted` (partly open)
+# A disconnected tab's writes outlived `object_deleted`
 
 - **Found by** an independent test of the offline store in Chromium, by a model.
 - **Symptom.** A later client adopted the deleted object's write, and held a valid write to the reused name with it, as `history_diverged`.
 - **Cause.** The [fix for a late deletion](late-deletion-erases-other-tabs-writes.md) spared each queue under another lock. A disconnected client never gets `object_deleted`.
 - **Fix.** The erasure includes each queue whose position is in the closed client's epoch, or has a lower epoch and no higher sequence. A lower epoch alone is no evidence, because a replaced cluster can have one. A running author's queue gets no tombstone.
 - **Cost.** None measured.
-- **Open.** The disconnected client still has the writes in memory, and its next save stores them again. No fix was tried: it needs a message between tabs. By reading, another tab's queue also stays if it has a later epoch of the deleted object than the closed client has seen. Both are held at the next connection.
-- **Tests.** `offline-store.test.ts`: "object_deleted erases the write of a tab that disconnected", and "object_deleted keeps the write of a history with a lower epoch and a higher sequence". "a disconnected tab does not save a deleted object's write again" is expected to fail. The tests of a late `object_deleted` now start a new epoch for the reused name, as a node does.
+- **Fixed later.** With [generations](../decisions/browser-store.md), a disconnected client no longer saves those writes again.
+- **Tests.** `offline-store.test.ts`: "object_deleted erases the write of a tab that disconnected", and "object_deleted keeps the write of a history with a lower epoch and a higher sequence". "a disconnected tab does not save a deleted object's write again" now passes. The tests of a late `object_deleted` now start a new epoch for the reused name, as a node does.

@@ -7,5 +7,5 @@
   witness of the tombstone that it replaces. `salvage --apply` names the gap and needs `--force`, because the missing writes may have undone kept ones.
 - **Cost.** Up to 6 bytes in a witness, and one read of it for a lost head with several epochs in the log. Writes that a purge in the gap covered are
   salvaged too, until a state from after that purge is recovered.
-- **Open.** If the witness is lost too, or lags, the earlier epochs are still left out. Keeping them would offer the values of a deleted object.
-- **Tests.** `DrainSalvageTest`, the two that start with `keepsTheWritesFromBeforeARestore`. The one without a witness is expected to fail.
+- **Fixed later.** A drain keeps the earlier epochs without a witness too, unless its log has [a completed deletion](drain-salvaged-writes-before-a-logged-deletion.md).
+- **Tests.** Now `DrainSalvageTest.keepsTheWritesFromBeforeARestoreWithoutAWitness` and `stopsBeforeALostRestoreAndKeepsTheLaterWrite`.

@@ -7,8 +7,7 @@
 - **Fix.** It also erases those that the repaired head has in its history, purged or not.
   `restore-backup` and `import` erase the salvaged writes that a purge before the backup or the export has covered.
   A drain lists its log's salvage first, so it also erases what an attempt before a restart has stored.
-- **Open.** If no state from after the purge is recovered, the salvage stays until `salvage --apply` or the next purge
-  (`DrainSalvageTest.keepsNoPurgedWriteOfALostHead`, expected to fail). It can be the only copy of the state that the purge kept, so erasing it loses data.
+- **Fixed later.** The witness has the [erasure limit](../decisions/erasure-limit.md), so a drain salvages no purged write of a lost head (`DrainSalvageTest.keepsNoPurgedWrite`).
 - **Cost.** `restore-backup` of single objects lists `losses/`, and reads each salvage segment. A drain makes one listing for each shard with objects.
-- **Tests.** `DrainSalvageTest.erasesPurgedWritesOnceADamagedHeadIsPutBack` and `erasesPurgedWritesIfTheDrainingNodeRestartsBeforeTheHeadIsPutBack`,
+- **Tests.** `DrainSalvageTest.keepsNoPurgedWrite`,
   `ObsoleteSalvageTest.aRecoveryErasesPurgedWritesAndCanBeRepeated`.

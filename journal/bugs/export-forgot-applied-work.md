@@ -10,3 +10,5 @@
 - **What remains.** A tombstone has no name, by design, and every line of an export needs one. The idempotency keys and Sends of a name that stays deleted are
   therefore not exported; a backup has them. `importKeepsTheIdempotencyKeyOfADeletedName` is the expected failure.
 - **Tests.** `ReusedNameExportTest`.
+
+**Later.** No test of this entry is an expected failure any more.

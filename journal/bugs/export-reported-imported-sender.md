@@ -5,6 +5,6 @@
 - **Cause.** An import counts the message's epoch as deleted. Only the sender's state shows that the message is pending, and none was kept, because an import's records are no events.
 - **Fix.** `MessageCheck` reads the selected state if it has none.
 - **Cost.** One more read of each such sender.
-- **Open.** A time before the import selects no state of the sender, which is still reported as deleted. No fix was tried.
+- **Fixed later.** Since cuts have [holds](../decisions/cut-holds.md), an export at a time before the import omits the sender and exits with 0.
 - **Tests.** `ResumedCreationTest.exportsAnImportedSenderAtTheTimeOfItsImport`.
-  `ExportBeforeImportTest.omitsASenderWhoseMessageWasAppliedLater` is expected to fail.
+  `ExportBeforeImportTest.omitsASenderWhoseMessageWasAppliedLater` now passes.

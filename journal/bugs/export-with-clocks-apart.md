@@ -19,3 +19,5 @@ differ only in their stamps, and they need opposite results: going back drops th
 staying loses it in the second. The stamps decide, and the export now names the sender. Format 4 is trusted only for a removal
 within 2 minutes of the claim, the largest skew that nodes allow by default, because a tombstone does not say in which format it was written.
 `keepsAMessageToAReusedNameWhoseOwnerHasALaterClockInFormat3` is the expected failure.
+
+**Later.** No test of this entry is an expected failure any more.

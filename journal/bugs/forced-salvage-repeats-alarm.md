@@ -8,6 +8,6 @@
   deleted or moved the overdue alarm before its second run. The only run was then skipped and listed as applied. That is lost data, so the change was undone.
 - **Fix.** Such a run is neither applied nor marked. It stays `KEPT`, and the command names it and exits with 1. A run whose alarm was set by a write
   that the same command applies cannot have been repeated, and is applied.
-- **Open.** If the alarm was deleted before a second run, no command applies the only run. `salvage --json` prints its operations.
+- **Fixed later.** `salvage --position` [selects](../decisions/salvage-rules.md) such a run, and `--force` applies it.
 - **Tests.** `OldSalvageTest`. `keepsTheLostRunOfAnAlarmWhoseDeletionHasExpired` fails with the attempt.
-  `appliesTheLostRunOfAnAlarmWhoseDeletionHasExpired` is expected to fail: it needs a record of each alarm's runs that outlives the retention.
+  `appliesTheLostRunOfAnAlarmWhoseDeletionHasExpiredByItsPosition` covers the later fix.

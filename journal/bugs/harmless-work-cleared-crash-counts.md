@@ -7,5 +7,5 @@
   The work of a client or a sender has a mark of that sender (`SenderSuspicion`), and so have its continuations. A crash counts against it only in a batch without other senders, and marked work runs in such a batch.
 - **Cost.** During a probation, a marker has one more fingerprint for each item. The items of an interrupted batch run one at a time, each with its own commits.
 - **Tried and undone.** Every item had a fingerprint of its origin: the socket's principal, path and query, the request's principal, the message's sender, or the caller without the payload. That quarantined healthy objects [during a reconnection](reconnecting-clients-quarantined-a-healthy-object.md) and [beside a crashing caller](crashing-caller-quarantined-its-callees.md).
-- **Open.** A call whose payload changes is not counted: the markers of a callee that crashes equal those of a healthy one whose caller does. By reading, neither is an HTTP request or Send that changes.
-- **Test.** `CrashOriginTest`. Its two tests of the open case are expected to fail.
+- **Fixed later.** Crashes in calls and requests that differ in each attempt [are counted too](../decisions/varying-crashes.md).
+- **Test.** `CrashOriginTest`. Its two tests of varying work now pass.

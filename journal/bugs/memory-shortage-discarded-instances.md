@@ -23,3 +23,5 @@ An independent test of the attempt, by a model, found five regressions:
   the overdrafts until their output is sent, and the sum of an object's waits.
 - **Tests.** `MemoryShortageTest.runsAContinuationAfterOtherWritesUsedTheWholeBudget` is expected to fail. So are `keepsTheInstanceOfAReadOnANodeThatIsOverItsBudget`
   and `fieldDoesNotOutliveARolledBackReadWithoutAContinuation` in `ReadShortageTest`. Its `readBesideAContinuationWaitsWhileOutputHoldsTheBudget` fails with the attempt.
+
+**Later.** No test of this entry is an expected failure any more.

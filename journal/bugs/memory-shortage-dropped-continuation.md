@@ -9,3 +9,5 @@
 - **Failed attempt.** On a node over its budget, each continuation first waited for the memory of the largest transaction. The waiters held their replies, so they kept the node over its budget until their timeout. It was undone. The test that showed this had also met [another bug](reply-burst-dropped-continuations.md).
 - **A later attempt** made handlers wait for memory, and [was undone](memory-shortage-discarded-instances.md).
 - **Test.** `MemoryShortageTest.runsAContinuationWhileThePoolOfHandlersIsFull` and `runsAContinuationAfterTheWholeBudgetWasUsed`; `ContinuationInputTest.keepsAnObjectWhoseContinuationWaitsForTheCopyOfAHistoryPage`. `MemoryShortageTest.runsAContinuationAfterOtherWritesUsedTheWholeBudget` is expected to fail.
+
+**Later.** No test of this entry is an expected failure any more.

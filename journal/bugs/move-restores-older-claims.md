@@ -16,7 +16,7 @@ token in its Hello, unless that has expired by then. The Java library asks its s
 That alone did not pass the test: its primary asked first, but got the token that was issued last. No order of overlapping requests proves
 which token is newer, so the new socket then requests another one at once.
 
-**Open.** By reading, calls before the provider answers that request can have the older claims. Holding them would stall a Move or a failover for a slow provider, and was not tried.
+**Fixed later.** `TokenSource` runs one request at a time, so requests no longer overlap, and the last answer has the newest claims.
 
 **Cost.** That call, and the frames behind it, wait for the access rule. Until the rule returns, the connection itself has the principal of
 the Hello. Earlier nodes do not wait.

@@ -4,5 +4,5 @@
 - **Symptom.** A lost head was recovered, and the object was deleted later. Beside an unrelated incomplete log, `import` and `restore-backup` refused it, and said that it had lost its head.
 - **Cause.** `LoggedWrites.checkHead` counts every report of a node for the name.
 - **Fix.** Only the message is corrected: it says that a loss is reported.
-- **Open.** The refusal lasts until the logs are drained. By reading, ignoring the reports from before a deletion would remove the check for a recovery that follows one. That was not tried.
-- **Test.** `RecoveryAfterLossTest.recoversADeletedObjectWithARepairedLossBesideAnUnrelatedLog` is expected to fail.
+- **Fixed later.** Imports and recoveries [no longer use loss reports as evidence](../decisions/creation-batches.md).
+- **Test.** `RecoveryAfterLossTest.recoversADeletedObjectWithARepairedLossBesideAnUnrelatedLog` now passes.

@@ -11,3 +11,5 @@
 **Cost.** The tables can reach 1.25 times `--max-object-state`. Above the limit, a principal's entries are scanned once in 10 s, or after the tables change by 1/256. Where the node's memory is the tighter bound, the largest principal is refused at four fifths of it.
 
 **Test.** `ObjectLimitTest.admitsOthersAfterOnePrincipalHasFilledTheDeduplicationState`.
+
+**Later.** No test of this entry is an expected failure any more.

@@ -6,3 +6,5 @@
 - **Cost.** One more record in such a purge, and one more purge later.
 - **Limits.** No fix is possible [before the format is enabled](../decisions/reply-erasure-format.md), because a release that may still run must replay the same state. A released object keeps its answers until it is opened.
 - **Test.** `ErasureTest.handlerPurgeErasesStoredRepliesOnceTheFormatIsEnabled`. The case before that is expected to fail.
+
+**Later.** No test of this entry is an expected failure any more.

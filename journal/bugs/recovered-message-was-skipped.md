@@ -5,6 +5,6 @@
 - **Cause.** A target skips every order below its highest, unless the message is salvaged.
 - **Fix.** A sender marks the messages of its deleted or lost epochs as salvaged when it delivers them, so the target looks them up in its ranges.
 - **Cost.** Such a message applies after those of the reused name.
-- **Open.** One below the target's last 32 ranges is still skipped, now with an error in the log, which a true repeat of that age causes too. No fix was tried.
+- **Narrowed later.** A message is skipped only beyond [the limit of 256](../../docs/reference/limits.md#time-and-concurrency) takeovers or deletions.
 - **Tests.** `RecoveredOutboxTest`.
-  Its `appliesAMessageThatPrecedes33InboxRanges` is expected to fail.
+  Its `appliesAMessageThatPrecedes33InboxRanges` now passes.

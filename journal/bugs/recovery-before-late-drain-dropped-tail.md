@@ -5,8 +5,5 @@
 - **Cause.** `LoggedWrites` took an incomplete log for a whole one, and the read had replaced the witness's owner. The recovery then explained the missing write.
 - **Fix.** While any log is incomplete, both commands refuse a head without writes for which a node has reported a loss.
 - **Cost.** Such a recovery waits for unrelated logs too. Beside an incomplete log, `import` reads each head once more.
-- **Open.** A deletion before the drain still erases those writes, and no backup has them yet.
-  `DrainSalvageTest.keepsTheWritesOfALostHeadThatIsDeletedAndRecoveredBeforeTheDrain` is expected to fail.
-  A log with a damaged segment is not checked. Counting it as incomplete would block unrelated recoveries for ever, because such a log may never be drained.
-  A fix needs the former owner in the loss report, and was not tried. `refusesAReopenedObjectWhoseWriteIsInADamagedLog` is expected to fail.
-- **Test.** `RecoveryWithSalvageTest.refusesAReopenedObjectWithALostHeadBesideAnIncompleteLog`.
+- **Fixed later.** An object with a lost head [stops until it is repaired](../decisions/damaged-objects.md), so a read no longer replaces the witness's owner, and [that owner's log blocks a recovery](../decisions/creation-batches.md), also if it is damaged.
+- **Test.** Now `RecoveryWithSalvageTest.refusesALostHeadWhoseOwnersLogIsIncomplete` and `refusesALostHeadWhoseWriteIsInADamagedLog`.

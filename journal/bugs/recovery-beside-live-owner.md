@@ -7,3 +7,5 @@
 - **Cost.** Beside a running cluster, both wait for two lease renewals and read the undrained logs. Beside a dead node they wait 16 s. An import takes one more GET for each object, and a release without new writes one more PUT.
 - **Tests.** `ObjectRecoveryTest.createsNoHeadWhileALogHoldsWritesOfTheLostOne`, `createsNoHeadUntilTheOwnerInTheWitnessHasReleasedIt` and `createsNoHeadBesideAnOwnerWhoseLogHasNoRecordOfTheObject`.
 - **What remains.** If the witness is lost too, or not stored yet, nothing in the bucket names the owner, and neither command contacts a node. A refusal beside every open log would prevent each import into a running cluster. `createsNoHeadBesideAnIdleOwnerWithoutAWitness` is the expected failure.
+
+**Later.** No test of this entry is an expected failure any more.

@@ -9,5 +9,5 @@
   and a deletion promises to erase salvaged writes. A backup held them, but the recovery of one object ignored them. It now copies them from
   its generation, and the refusal asks for `backup --allow-incomplete` before the deletion.
 - **Cost.** The wait. A recovery reads all salvage of its generation.
-- **Open.** A deletion without that backup still erases the salvaged writes for good.
-- **Tests.** `RecoveryWithSalvageTest`, whose `recoversAnObjectWithNewWritesWithoutErasingItsSalvage` is expected to fail.
+- **Fixed later.** [`restore-backup --replace`](recovery-advised-a-deletion.md) needs no deletion, and keeps the salvaged writes.
+- **Tests.** `RecoveryWithSalvageTest`, whose `keepsTheSalvageOfAnObjectWithNewWritesThatIsReplaced` covers the later fix.

@@ -6,6 +6,5 @@
 - **Fix.** Both commands use `PendingWakeUps`, which omits and reports those senders.
   A client or an alarm could still send, so `import` now checks all objects first, like `restore-backup`. After a refusal it creates nothing if a missing object has an alarm or an outbox.
 - **Cost.** Such a sender's alarms wait too. One refused object blocks the others until it is deleted or omitted. A file with alarms or outboxes is read once more, with two more GETs for each new object.
-- **Open.** An object can be opened after its check, or after an interrupted run. The heads cannot be created atomically, so a fix needs a stored mark that keeps nodes from running them.
-- **Tests.** `ResumedCreationTest.importCreatesNoOutboxOrAlarmBesideARefusedObject` and `importStartsNoOutboxThatLeadsToARefusedObject`.
-  `RecoveredOutboxTest.deliversToATargetThatTheFirstImportRefusedAfterAClientHasOpenedTheSender` is expected to fail.
+- **Fixed later.** No node runs the objects of such an import until their [batch](../decisions/creation-batches.md) has committed.
+- **Tests.** `ResumedCreationTest.importCreatesNoOutboxOrAlarmBesideARefusedObject` and `importStartsNothingBeforeARefusedObjectIsReplaced`.

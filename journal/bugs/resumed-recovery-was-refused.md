@@ -5,5 +5,5 @@
 - **Cause.** The command recognizes its own head only without an owner and without later writes, and one refusal ended the run.
 - **Fix.** Despite a refusal, it starts the objects that are already recovered, unless their outbox leads to one that is not.
 - **Cost.** None.
-- **Open.** The rerun still exits with 1 for the object that has run, and recovers a deleted one again. An attempt with a marker [was undone](resume-marker-skipped-objects.md).
-- **Tests.** `ResumedCreationTest.resumedRecoveryStarts*`. `resumedRecoveryAcceptsAnObjectThatHasRun` and `resumedRecoveryKeepsTheDeletionOfARecoveredObject` are expected to fail.
+- **Fixed later.** A head names its [batch](../decisions/creation-batches.md), so the rerun accepts an object that has run, and keeps its deletion.
+- **Tests.** `ResumedCreationTest.resumedRecoveryStarts*`. `resumedRecoveryAcceptsAnObjectThatHasRun` and `resumedRecoveryKeepsTheDeletionOfARecoveredObject` now pass.

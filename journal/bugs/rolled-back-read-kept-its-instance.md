@@ -5,6 +5,6 @@
 - **Cause.** Every refusal by the host in a read-only transaction kept the instance, although the rollback dropped the continuation.
 - **Fix.** Such a refusal discards the instance if the handler has attached a continuation that does not answer its request.
 - **Cost.** That also drops the instance's other continuations, including those of writes.
-- **Open.** A refused read without such a continuation keeps the fields that it has changed. Discarding its instance would let any large read drop the continuations of writes.
+- **Fixed later.** A handler that ends halfway [always discards its instance](../decisions/turn-allowance.md); the continuations that this drops are a row of the [fault model](../../docs/reference/promises.md#the-fault-model).
 - **A later attempt** made handlers wait for memory, and [was undone](memory-shortage-discarded-instances.md).
-- **Test.** `ReadShortageTest.fieldDoesNotOutliveTheContinuationOfARolledBackRead`. `fieldDoesNotOutliveARolledBackReadWithoutAContinuation` is expected to fail.
+- **Test.** `ReadShortageTest.fieldDoesNotOutliveTheContinuationOfARolledBackRead`. `fieldDoesNotOutliveARolledBackReadWithoutAContinuation` now passes.

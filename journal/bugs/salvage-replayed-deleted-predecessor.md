@@ -7,6 +7,6 @@
 - **Fix.** It salvages nothing that the witness shows as deleted, unless the head has an earlier write, as after a recovery. `salvage --apply` needs `--force`
   for a deletion that precedes kept writes of a later epoch.
 - **Cost.** One read of the witness for each salvaged object.
-- **Open.** Without the witness, one log does not show that its deletion was completed, so the deleted writes are salvaged. No command then applies only the successor's.
-- **Tests.** `DrainSalvageTest`: `refusesADeletionThatWouldEraseTheKeptWritesOfASuccessor`, and the two that start with
-  `keepsNothingOfADeletedObjectWhoseSuccessorIsInAnotherLog`. The one without a witness is expected to fail.
+- **Partly fixed later.** `salvage --position` [selects](../decisions/salvage-rules.md) the writes to discard or apply; that they are salvaged without head and witness is a row of the [fault model](../../docs/reference/promises.md#the-fault-model).
+- **Tests.** `DrainSalvageTest`: `refusesADeletionThatWouldEraseTheKeptWritesOfASuccessor`, and
+  `keepsNothingOfADeletedObjectWhoseSuccessorIsInAnotherLog`. Without a witness, `KeptSalvageTest.appliesTheWritesOfASuccessorOnceTheDeletedObjectIsDiscarded`.

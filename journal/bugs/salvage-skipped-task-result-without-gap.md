@@ -12,5 +12,5 @@
   so applying it could remove an unrelated message. Skipping it only runs the task again. By reading, the same holds for a result in a
   later epoch than that of an export whose imported records have expired, and for an undeclared loss that is older than both the table and the retention.
   `salvage --apply` now refuses such a result. With `--force` it applies the other writes, keeps the result, and exits with 1.
-- **Open.** No command applies such a result.
-- **Tests.** `SalvageEditTest`; `SalvagedTaskResultTest`, whose `appliesTheResultOfATaskFromAnEarlierLostEpoch` is expected to fail.
+- **Fixed later.** `salvage --position` [selects](../decisions/salvage-rules.md) such a result, and `--force` applies it.
+- **Tests.** `SalvageEditTest`; `SalvagedTaskResultTest`, whose `appliesTheResultOfATaskFromAnEarlierLostEpochOnlyByItsPosition` covers the later fix.

@@ -6,4 +6,4 @@
 - **Fix.** If an object's sockets are at its owner and one other node, the owner marks the probe's ticket, and that node admits it too. The object follows. An earlier release treats the ticket as an ordinary probe.
 - **Cost.** Behind a random balancer, a few more sockets move while a node fills.
 - **Open.** An object with sockets on three or more nodes stays split. Admitting every probe at a node that has sockets of the object was tried, and passed the test of two nodes. It was dropped by argument: behind a random balancer a crowded object has sockets everywhere, so each restart would move all of them.
-- **Tests.** `SocketMoveTest.movesForwardedSocketsToTheirOwnersInAScaleOut`; `movesSocketsFromAllNodesToTheirOwnersInAScaleOut` is expected to fail.
+- **Tests.** `SocketMoveTest.movesForwardedSocketsToTheirOwnersInAScaleOutOfNodesWithOneShard`, because [several shards still fail](socket-on-another-shard-stays-forwarded.md); `movesSocketsFromAllNodesToTheirOwnersInAScaleOut` is expected to fail.

@@ -7,3 +7,5 @@
 - **Not fixed.** Raising the long-lived object to its latest position, and reading its counterparts at once, could end the rounds. That changes every
   backup beside deletions, and was not tried for lack of time to test it.
 - **Test.** `ErasureDuringCutTest.findsACutWhileShortLivedTargetsWithOverlappingLifetimesAnswer`, expected to fail.
+
+**Later.** No test of this entry is an expected failure any more.

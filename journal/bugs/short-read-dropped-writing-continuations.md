@@ -9,3 +9,5 @@
   In three runs of the original load, 42 of 42, 41 of 45 and 85 of 85 POSTs ran a continuation.
 - **A later attempt** made handlers wait for memory, and [was undone](memory-shortage-discarded-instances.md).
 - **Tests.** `ReadShortageTest.continuationOfAReadExceedsItsPoolAndKeepsTheInstance`. `keepsTheInstanceOfAReadOnANodeThatIsOverItsBudget` is expected to fail.
+
+**Later.** No test of this entry is an expected failure any more.

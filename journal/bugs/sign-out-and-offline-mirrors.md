@@ -14,3 +14,5 @@ false`, as the whiteboard does.
 
 **Test.** `offline-store.test.ts`, "a sign-out erases that user's mirrors, and nobody's writes", and as an expected failure "shows
 no stored mirror to a user whose access was revoked while offline".
+
+**Later.** No test of this entry is an expected failure any more.

@@ -5,6 +5,6 @@
 - **Cause.** Nodes poll the enabled format.
 - **Fix.** A node that knows only a lower format reads `cluster.json` before it builds a tombstone.
 - **Cost.** One GET for each deletion before format 4.
-- **Open.** A deletion that is in progress when the format is enabled may still keep nothing. No fix was tried.
+- **Fixed later.** A deletion [waits for the format](../decisions/format-on-first-use.md) that it needs.
 - **Tests.** `RepeatAfterDeletionTest.keepsTheInboxInATombstoneBeforeTheNodesHavePolledTheEnabledFormat`.
-  `keepsTheInboxIfTheFormatIsEnabledDuringTheDeletion` is expected to fail.
+  `keepsTheInboxIfTheFormatIsEnabledDuringTheDeletion` now passes.

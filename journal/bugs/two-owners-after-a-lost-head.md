@@ -12,3 +12,5 @@
 - **Cost.** One GET beside each read of a head by an activation. In the background, one GET and one PUT for each claim, and
   for each head with new writes.
 - **Test.** `HeadWitnessTest`, whose `waitsForASlowOwnerWhoseWitnessIsLostToo` is an expected failure.
+
+**Later.** No test of this entry is an expected failure any more.

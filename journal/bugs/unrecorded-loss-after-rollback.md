@@ -26,3 +26,5 @@ previous release reports no marks, and confirms as before.
 
 **Tests.** `DiskDamageScenarioTest`, with an expected failure for the volume; `OriginMarkerTest`; `tools/model/rollback.pml`. The
 random simulation now injects both kinds of short rollback, and requires the loss record and the salvage.
+
+**Later.** No test of this entry is an expected failure any more.

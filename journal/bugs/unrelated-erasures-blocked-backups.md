@@ -8,3 +8,5 @@
   `findsACutInFormat3WhileAnActiveSenderPurgesBesideDeletions` is the expected failure.
 - **Cost.** None.
 - **Test.** `ErasureDuringCutTest`.
+
+**Later.** No test of this entry is an expected failure any more.

@@ -8,3 +8,5 @@
 - **Tests.** `StaleHeadTest` and `FirstBackupLayoutTest.verifyPassesACopyThatItCannotCompareOnlyOnRequest`.
 - **Not fixable.** A replica that keeps the URL and all modification times equals, key by key, a bucket that could be an original. Only `--original-endpoint` can tell them apart.
   An endpoint in `cluster.origin` would not: one store has several, and a failover moves a host name to the replica. `TornReplicaTest` has the expected failure.
+
+**Later.** No test of this entry is an expected failure any more.

@@ -12,3 +12,5 @@ suffix of a client's edits, so the object cannot fetch them in parts.
 **Test.** `yjs.test.ts`, "syncs over 4 MiB of offline edits", is an expected failure.
 
 This describes the Java example, which [one on the real library](../decisions/yjs-on-the-library.md) has replaced.
+
+**Later.** No test of this entry is an expected failure any more.

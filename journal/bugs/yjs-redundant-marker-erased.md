@@ -31,3 +31,5 @@ from their timeout of 30 s, and drop stalled ones. That was not tried. `yjs-smal
 and passes with up to 3,900,000.
 
 This describes the Java example, which [one on the real library](../decisions/yjs-on-the-library.md) has replaced.
+
+**Later.** No test of this entry is an expected failure any more.
