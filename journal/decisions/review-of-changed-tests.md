@@ -1,0 +1,39 @@
+# Review of the tests and promises that changed after 0.3.0
+
+An independent review by a model that wrote none of the changes. It read each test, checker, Spin model and page of the manual that lost
+or changed lines since commit `c1523f93`, and ran none of them. Changed signatures and added cases are left out.
+
+A change is **as strict** if it fails wherever the old test showed a defect. **Asserted a bug** means that the old test did, and that the
+new one is as strict. Each **weaker** item went to its author, with the remedy in the last column.
+
+| Test or page | Change | Verdict | Reason, or remedy |
+|---|---|---|---|
+| `PartialFailureScenarioTest`, slow CPU | One seed within 5 s became 6 of 11, and 10 s for two of them | Weaker | 2% of seeds fail, so require 10 of 11, and no repeated withdrawal. |
+| The same, all nodes lose packets | No resignation with one seed became none with 6 of 11 | Weaker | If 30% of seeds failed, it would pass with a chance of 92%, not 70%. Require 9 of 11. |
+| The same, one node loses packets | Adds 5 s and one withdrawal for most seeds | As strict | The old bounds still hold for two seeds. |
+| `LostHeadTest.ownerDeclaresTheLoss*` | A planted head; no bound of 1 s on the fence | Weaker | No node creates that head any more, but the fence needs a bound. |
+| `SocketMoveTest.repeatsNoRound*` | 6 s in all became 3.5 s after the objects have left | Weaker | Bound the objects' departure too. |
+| `SocketMoveTest`, zones and scale-out | No wait of 30 s; more schedules | As strict | |
+| `SeedRun` | About a tenth of the seeds run a new scenario in place of the general faults | Weaker | Run that many more seeds. |
+| `ForcedDeletionTest` | The new request after the deletion has no key | Weaker | Show that a new key with `Idempotency-Time` applies. |
+| `fault-run.ts`, erasure | Not demanded after a browser crash, unless it was durable | Weaker | The crash is harsher now, but exempt only one that has overwritten the record. |
+| `fault-run.ts`, discard | Each resend ends the check of a saved discard | Weaker | End it only after an eviction. |
+| `FeedTest.writeMegabyte` | 50 keys in place of one | As strict | It follows the narrower promise on mirrors below; `SubscriptionTest` has the old case. |
+| `MoveStallTest` | Lower p50 and p99; a large object's maximum went from 250 to 550 ms | As strict | One request can take 240 ms. A new test at constant latency fails with any further round trip. |
+| `TakeoverOrderScenarioTest` | With heirs: 900 objects, constant latency, 8 of 10 writes | As strict | The order was not asserted with heirs before. |
+| `SlowFollowerScenarioTest`, `DiskDamageScenarioTest`, `BacklogScenarioTest`, `PausedFleetTest`, `WritingContinuationsTest` | More samples, seeds, counted memory or cases | As strict | The bounds are unchanged. |
+| `WitnessOutageTest`, `StaleOwnerTest`, `HistoryRewriterTest`, `BackgroundWorkTest`, `DroppedStateTest`, `HeapWalk`, `typescript/test/failures` | Set-up follows the product | As strict | The assertions are unchanged. |
+| `Faults`, `ReferenceModel`, `BucketInvariant`, `store-order.test.ts`, `connection-move.test.ts`, `admin-page.test.ts` | Fewer exemptions, more faults | As strict | A shutdown may time out only in the new rollout. |
+| `succession.pml`, `witness.pml`, `bin/model-check` | Transfers, deferred witnesses, more mutations | As strict | No assertion was removed. A mutation that is found with one write is found with two. |
+| `deferral.pml` | `end == committed` became `end >= committed && end >= evidenced` | As strict | The model now loses committed records with their disks. |
+| `DeferredWitnessTest`, `SchemaRollbackTest`, `DrainSalvageTest`, `RepeatAfterDeletionTest` | Expect a refusal, or no salvage | Asserted a bug | They accepted a rollback, an unusable state, deleted writes and a repeat. |
+| `ObjectRecoveryTest`, `RecoveryWithSalvageTest` | The state before a deletion; the advice `--replace` | Asserted a bug | They accepted a silent fallback, and the advice to delete. |
+| `SalvageEditTest.appliesNoDatabasePage*` | The lost write follows a gap | Asserted a bug | Without a gap, the page fits the unchanged database. |
+| `RevocationTest`, `offline-store.test.ts` | A Close in place of a Welcome; the resumed write first | Asserted a bug | They accepted a Welcome for a closed socket, and a wrong order. |
+| `ScriptObjectTest`, `load-balancers.test.ts` | No stored answer behind the entry; no repeated GET | Asserted a bug | One user got another's answer, and a GET may write. |
+| `promises.md`: beyond the budget | The objects that a log's node was taking over wait too | Weaker | A caveat for an open bug. It needs a known issue and an expected failure. |
+| `promises.md`: the fault budget | After the others crash, a log waits for a node without the bucket | Weaker | The same: two of three disks were promised to suffice. |
+| `promises.md`: the fault model | One row removed, four narrowed or made exact | As strict | "Unrevoked owner" omits a silent node of 0.3.0 and a member that claims after its answer, which need a known issue. |
+| `erasure.md`, `load-balancers.md`, `typescript.md` | Words in FTS5 indexes, two kinds of name behind nginx, new differences from `workerd` | Weaker | Caveats for open bugs. Each needs a known issue, or an argument that no fix exists. |
+| `health.md`, `api.md`, `offline-store.md`, `erasure.md`, `import-export.md`, `typescript.md` | A node without the bucket leaves ensembles; a mirror may get the whole state; a client waits for its store; keys are refused after a forced deletion; a cut keeps a handler's erasure; each version has the workers' memory limit | Weaker, on purpose | Each is the cost of a fix, and belongs in the changelog. |
+| `limits.md`, `http.md`, and the other pages | Past senders do not count; the same 40,000 keys | As strict | No documented limit is lower. The new limits on SQL patterns and depth are Cloudflare's. |
