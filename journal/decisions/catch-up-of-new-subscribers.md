@@ -18,5 +18,9 @@ The range fails if it deletes a subscribed key, or puts one that it has already 
 The check ends where the host knows that the subscription began: at the gateway's saved position for a resumed connection, and at the
 earlier socket's start for a moved one. A failover behind a living gateway and a rebalancing therefore cost no State.
 
-The cost is a State for a new socket that has missed such a write, which is at most what its first visit transferred, and a second read
+At first every new socket counted as a new subscriber, and an independent test measured 20 MB for a reconnect that had taken 280 bytes. The owner
+now remembers for 5 minutes where a lost socket's subscription began, and the same principal and client id continue it. A longer gap would let a user
+who was revoked and admitted again while offline read more of the time between; the host cannot tell that from a reconnect.
+
+The remaining cost is a State for a new socket that has missed such a write, which is at most what its first visit transferred, and a second read
 of ranges that exceed one cached page.

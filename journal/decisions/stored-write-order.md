@@ -15,6 +15,8 @@ The first version renewed it only outside the 3 s for which `open` reserves queu
 The move and its record commit together. A write that is stored as unsent is sent only after a save, and each save reads that record first.
 If saves fail, the holder sends on for an hour after a gap in its own heartbeat, which deduplication covers, and then stops.
 
+A page whose adopter is not connected stops its heartbeat too, because an independent test blocked a connected tab behind a failing token provider.
+
 Running clients' queues are never taken: they have no order with other tabs, and their author may add to them.
 
 **An unreadable store** cannot both keep the order and keep sending. A client that knows a predecessor waits. One whose `open` failed knows

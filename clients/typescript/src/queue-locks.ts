@@ -7,6 +7,8 @@ const HEARTBEAT_PREFIX = 'tenure-client/heartbeat/';
 const HEARTBEAT_INTERVAL_MILLIS = 1000;
 /** A page whose heartbeat has not changed for this long counts as frozen. */
 const HEARTBEAT_TIMEOUT_MILLIS = 3000;
+/** The heartbeat of a page whose clients cannot send. Its timeout exceeds a reconnect's backoff. */
+const UNCONNECTED_HEARTBEAT = { tick: 'unconnected', timeoutMillis: 10_000 };
 /** Well below the time for which an object deduplicates what another page has sent. */
 const MAX_UNFENCED_MILLIS = 60 * 60 * 1000;
 /** A page that is being reloaded may release its lock a little after its successor has started. */
@@ -34,11 +36,18 @@ export interface QueueLocks {
   /** Whether the queues may be sent although saves fail before their fence. */
   readonly allowsUnfencedSends: boolean;
   acquireIfFree(name: string): Promise<boolean>;
-  /** Holds exactly these locks, each of which is held already or new. */
-  setHeldLocks(names: ReadonlySet<string>, runningNames: ReadonlySet<string>): Promise<unknown>;
+  /**
+   * Holds exactly these locks, each of which is held already or new. `isUnconnected`: the ended
+   * clients' queues wait for a client that is not connected.
+   */
+  setHeldLocks(
+    names: ReadonlySet<string>,
+    runningNames: ReadonlySet<string>,
+    isUnconnected: boolean,
+  ): Promise<unknown>;
   /** Returns those of `names` whose clients are known to have run after `sinceMillis`. */
   selectRunning(names: readonly string[], sinceMillis: number): Promise<string[]>;
-  /** Returns the locks that are held by a frozen page, are not running, and cannot expire. */
+  /** Returns the locks that are held by a frozen or unconnected page, are not running, and cannot expire. */
   listFrozenLocks?(): Promise<string[]>;
   /** The fence: each save starts with it. */
   findLostLocks(tables: Tables): Promise<Map<string, LockLoss>>;
@@ -50,7 +59,7 @@ export interface QueueLocks {
  * Web Locks, which the browser releases exactly when their page ends, and which need no quota.
  *
  * A page with locks that are not running also holds a *heartbeat*: a lock whose name lists them,
- * and changes every second.
+ * and changes every second unless the page is unconnected.
  */
 export class WebLocks implements QueueLocks {
   readonly detectionMillis = 2 * RELOAD_TIMEOUT_MILLIS;
@@ -63,9 +72,10 @@ export class WebLocks implements QueueLocks {
   #lastHeartbeatMillis: number | undefined;
   /** The start of the first gap in the heartbeat since the last fence. */
   #unfencedSinceMillis: number | undefined;
+  #isUnconnected = false;
 
   get isFenceDue(): boolean {
-    return this.#detectHeartbeatGap() !== undefined;
+    return !this.#isUnconnected && this.#detectHeartbeatGap() !== undefined;
   }
 
   get allowsUnfencedSends(): boolean {
@@ -83,13 +93,22 @@ export class WebLocks implements QueueLocks {
     return isGranted;
   }
 
-  setHeldLocks(names: ReadonlySet<string>, runningNames: ReadonlySet<string>): Promise<unknown> {
+  setHeldLocks(
+    names: ReadonlySet<string>,
+    runningNames: ReadonlySet<string>,
+    isUnconnected: boolean,
+  ): Promise<unknown> {
     const allNames = [...names, ...Array.from(runningNames, (name) => RUNNING_PREFIX + name)];
     const endedNames = [...names].filter((name) => !runningNames.has(name));
     this.#detectHeartbeatGap();
+    this.#isUnconnected = isUnconnected;
     if (endedNames.length > 0) {
-      this.#lastHeartbeatMillis = Date.now();
-      const tick = Math.floor(Date.now() / HEARTBEAT_INTERVAL_MILLIS);
+      this.#lastHeartbeatMillis = isUnconnected
+        ? (this.#lastHeartbeatMillis ?? Date.now())
+        : Date.now();
+      const tick = isUnconnected
+        ? UNCONNECTED_HEARTBEAT.tick
+        : Math.floor(Date.now() / HEARTBEAT_INTERVAL_MILLIS);
       allNames.push(HEARTBEAT_PREFIX + [tick, ...endedNames].join(' '));
     } else {
       this.#lastHeartbeatMillis = this.#unfencedSinceMillis = undefined;
@@ -127,7 +146,7 @@ export class WebLocks implements QueueLocks {
         .map((name) => [name, this.#heartbeatTimes.get(name) ?? nowMillis]),
     );
     return [...this.#heartbeatTimes]
-      .filter(([, seenAtMillis]) => nowMillis - seenAtMillis >= HEARTBEAT_TIMEOUT_MILLIS)
+      .filter(([name, seenAtMillis]) => nowMillis - seenAtMillis >= getHeartbeatTimeoutMillis(name))
       .flatMap(([name]) => name.split(' ').slice(1));
   }
 
@@ -144,6 +163,12 @@ export class WebLocks implements QueueLocks {
     }
     return this.#unfencedSinceMillis;
   }
+}
+
+function getHeartbeatTimeoutMillis(name: string): number {
+  return name.startsWith(HEARTBEAT_PREFIX + UNCONNECTED_HEARTBEAT.tick)
+    ? UNCONNECTED_HEARTBEAT.timeoutMillis
+    : HEARTBEAT_TIMEOUT_MILLIS;
 }
 
 function requestLock(name: string) {

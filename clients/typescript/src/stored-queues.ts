@@ -211,7 +211,7 @@ export class StoredQueues {
     }
   }
 
-  /** Makes the ended clients' pending queues that frozen pages have loadable. */
+  /** Makes the ended clients' pending queues that frozen or unconnected pages have loadable. */
   async takeOverFrozenQueues(): Promise<void> {
     const lockNames = (await this.#locks.listFrozenLocks?.()) ?? [];
     if (lockNames.length > 0) {
@@ -578,7 +578,11 @@ export class StoredQueues {
       ...[...this.#copies.values(), ...this.#discarded].map(({ origin }) => origin.lockName),
     ]);
     const runningNames = authors.map(({ lockName }) => lockName);
-    const update = this.#locks.setHeldLocks(names, new Set(runningNames));
+    const adopters = [...this.#copies.values()]
+      .filter(({ isPending, origin }) => isPending && !runningNames.includes(origin.lockName))
+      .flatMap(({ sender }) => sender ?? []);
+    const isUnconnected = adopters.length > 0 && !adopters.some((client) => client.isConnected());
+    const update = this.#locks.setHeldLocks(names, new Set(runningNames), isUnconnected);
     update.catch(() => undefined);
     return update;
   }

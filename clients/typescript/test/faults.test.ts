@@ -15,10 +15,10 @@ const MAX_SEEDS_FOR_DEFECT = 200;
 const NO_TIMEOUT = { timeout: 0 };
 /** Where the search for a rare defect starts, which only saves time. */
 const START_SEEDS: Record<string, number> = {
-  'sends what is stored as unsent': 62,
-  'ignores corrections': 65,
-  'ignores the loss of a lease': 63,
-  'erases later generations': 35,
+  'sends what is stored as unsent': 66,
+  'ignores corrections': 97,
+  'ignores the loss of a lease': 117,
+  'erases later generations': 61,
 };
 
 /** In this seed, a running tab finds a queue whose answers only localStorage has. */

@@ -1014,18 +1014,15 @@ test.each([
   },
 );
 
-test('takes over no write from a running tab that keeps opening stores', async () => {
+test('takes over the write of a tab that cannot connect, which then does not repeat it', async () => {
   const resumer = await openBlockedResumer();
-  const answer = (await browser.openTab()).client.send('a/title=new');
 
-  for (let count = 0; count < 5; count++) {
-    await browser.waitFor(createStoreFactory(resumer).openStore());
-    await browser.advanceTime(1000);
-  }
+  await browser.waitFor((await browser.openTab()).client.send('a/title=new'));
 
-  expect(listAppliedPayloads()).toEqual(['a/first=1']);
+  await browser.sleep(25 * HOUR_MILLIS);
   resumer.resolveToken('first');
-  await browser.waitFor(Promise.all([...resumer.client.resumedWrites, answer]));
+  await browser.waitFor(resumer.client.send('a/last=1'));
+  expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/title=old', 'a/title=new', 'a/last=1']);
 });
 
 test.each(['none', 'unavailable'] as const)(

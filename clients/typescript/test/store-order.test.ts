@@ -154,6 +154,8 @@ test.each([
     { ...DEFAULTS, seed, hasQuota: true, tabCount: 1 },
     { ...DEFAULTS, seed, hasQuota: seed % 2 === 0, hasWebLocks: seed % 2 === 0 },
   ]),
+  // A tab waits for a running one whose `open` has reserved its queues.
+  { ...DEFAULTS, seed: 304, hasQuota: true },
 ])(
   "applies ended clients' writes once, and before their successors': %j",
   async ({ seed, hasQuota, hasWebLocks, tabCount }) => {

@@ -11,11 +11,16 @@ import org.jspecify.annotations.Nullable;
  * @param connectionId the id by which the application knows the connection
  * @param position the owner's epoch, and the sequence of its last write, when it saved the state
  * @param openOrder null in a log, and from an owner of an earlier release, which ignores it
+ * @param lastNumberAtOpen the client's last applied Send when the socket attached, or 0
  */
 public record SavedConnection(
-    long connectionId, Position position, ConnectionState state, @Nullable OpenOrder openOrder) {
+    long connectionId,
+    Position position,
+    ConnectionState state,
+    @Nullable OpenOrder openOrder,
+    long lastNumberAtOpen) {
   public SavedConnection(long connectionId, Position position, ConnectionState state) {
-    this(connectionId, position, state, null);
+    this(connectionId, position, state, null, 0);
   }
 
   public byte[] encode() {
@@ -25,7 +30,10 @@ public record SavedConnection(
             .writePosition(position)
             .writeBytes(state.encode());
     if (openOrder != null) {
-      writer.writeVarint(openOrder.epoch()).writeVarint(openOrder.number());
+      writer
+          .writeVarint(openOrder.epoch())
+          .writeVarint(openOrder.number())
+          .writeVarint(lastNumberAtOpen);
     }
     return writer.toByteArray();
   }
@@ -36,6 +44,7 @@ public record SavedConnection(
         reader.readVarint(),
         reader.readPosition(),
         ConnectionState.decode(reader.readBytes()),
-        reader.hasRemaining() ? new OpenOrder(reader.readVarint(), reader.readVarint()) : null);
+        reader.hasRemaining() ? new OpenOrder(reader.readVarint(), reader.readVarint()) : null,
+        reader.hasRemaining() ? reader.readVarint() : 0);
   }
 }

@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -228,8 +229,10 @@ public final class Session implements SessionInput {
           newState.prefixes().stream()
               .filter(prefix -> !oldState.prefixes().contains(prefix))
               .toList();
+      OptionalLong interrupted =
+          table.interruptedSubscriptions.removeEntry(this, newState.prefixes());
       if (!continuedPrefixes.containsAll(added)) {
-        subscribedSequence = snapshot.getPosition().sequence();
+        subscribedSequence = interrupted.orElse(snapshot.getPosition().sequence());
       }
       subscriptions.synchronizePrefixes(
           writer, added, mirrors, subscribedSequence, snapshot, this::fail);
@@ -252,7 +255,8 @@ public final class Session implements SessionInput {
     if (isAccepted && !isPlain()) {
       writer.sendEvent(
           new SessionEvent.StateSaved(
-              new SavedConnection(connectionId, position, state, openOrder).encode()));
+              new SavedConnection(connectionId, position, state, openOrder, lastNumberAtOpen)
+                  .encode()));
     }
   }
 
@@ -271,6 +275,7 @@ public final class Session implements SessionInput {
   public void leaveFanOut() {
     if (isAccepted) {
       isAccepted = false;
+      table.interruptedSubscriptions.addEntry(this, state.prefixes(), subscribedSequence);
       table.removeReader(this);
       writer.sendEvent(new SessionEvent.FeedLeft());
     }
@@ -315,6 +320,8 @@ public final class Session implements SessionInput {
 
   /** Closes the socket after the output that is already queued. */
   public void close(int code, String reason) {
+    leaveFanOut();
+    table.interruptedSubscriptions.removeEntry(this, List.of());
     writer.runAfterTransfers(() -> end(SessionEnd.CLOSED, new SessionEvent.Closed(code, reason)));
   }
 

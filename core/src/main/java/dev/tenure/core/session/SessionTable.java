@@ -41,6 +41,7 @@ public final class SessionTable {
   /** Thread: the turns. */
   final AtomicLong openCount = new AtomicLong();
 
+  final InterruptedSubscriptions interruptedSubscriptions;
   private final SessionHandler handler;
   private final Subscriptions subscriptions;
   private final FeedPublisher publisher;
@@ -58,6 +59,7 @@ public final class SessionTable {
     this.context = context;
     this.objectId = objectId;
     this.handler = handler;
+    interruptedSubscriptions = new InterruptedSubscriptions(context.scheduler());
     publisher = new FeedPublisher(feedId);
     subscriptions = new Subscriptions(context, history, publisher);
   }

@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client's deduplication entry expires between its Hello and one of its resends (R16). */
 class LateResendTest {
@@ -51,11 +53,15 @@ class LateResendTest {
     checkResendIsRefused();
   }
 
-  @Test
-  void appliesAWriteThatFollowsTheResends() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void appliesAWriteThatFollowsTheResends(boolean isAtNextOwner) {
     socket.send(COMMAND);
     socket.send(COMMAND);
     expireEntries();
+    if (isAtNextOwner) {
+      owner.kill();
+    }
 
     assertThat(socket.send(COMMAND)).isInstanceOf(ServerFrame.Confirm.class);
     assertThat(fleet.get(FIRST, "get").body()).startsWith("count=xxx ");

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** How a subscription starts, resumes (R15) and treats a slow reader. */
@@ -121,6 +122,27 @@ class SubscriptionTest {
     socket.waitFor(ServerFrame.Change.class, change -> change.position().equals(removal));
     assertThat(socket.getFrames(ServerFrame.Change.class)).hasSize(2);
     assertThat(socket.getFrames(ServerFrame.State.class)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "client, put b 1, 1, 2",
+    "client, put b 1, 400, 0",
+    "client, close, 1, 0",
+    "other, put b 1, 1, 0"
+  })
+  void continuesOnlyTheSubscriptionThatTheSameClientHasJustLost(
+      String clientId, String lastCommand, int offlineSeconds, int expectedChangeCount) {
+    fleet.post(FIRST, "fill s/large 10000");
+    fleet.connect(FIRST, "bystander");
+    TestSocket first = fleet.connect(FIRST, clientId);
+    Position mirrored = ((ServerFrame.Confirm) first.send(lastCommand)).position();
+    first.disconnect();
+    fleet.runFor(Duration.ofSeconds(offlineSeconds));
+    fleet.post(FIRST, "put s/a 1");
+    fleet.post(FIRST, "remove s/a");
+
+    assertThat(resume(mirrored).getFrames(ServerFrame.Change.class)).hasSize(expectedChangeCount);
   }
 
   @Test

@@ -49,6 +49,8 @@ public record OpenWork(
             : runtime.getState().getClient(session.getPrincipal().name(), session.getClientId());
     if (window != null) {
       session.setLastNumberAtOpen(window.getLastNumber());
+    } else if (savedState != null) {
+      session.setLastNumberAtOpen(savedState.lastNumberAtOpen());
     }
     long nowMillis = runtime.getOutput().getTimeMillis();
     boolean isResendUndecidable =

@@ -9,7 +9,6 @@ import dev.tenure.core.session.admission.InputBudget;
 import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.PlainMessage;
 import dev.tenure.core.session.endpoint.SessionInput;
-import dev.tenure.core.storage.state.Deduplication;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ClientFrame.Hello;
 import dev.tenure.wire.ClientFrame.Query;
@@ -58,11 +57,8 @@ final class FramedSession extends GatewaySession {
   private Position lastPosition;
   private long confirmedThrough;
 
-  /** The age that the client reported for its resends, until they can no longer expire. */
+  /** The age that the client reported for its resends, until the first answer to a Send. */
   private long initialResendAgeMillis;
-
-  /** That of the first Welcome. A Send with a later position was not applied before this socket. */
-  private long welcomeSequence;
 
   /** When the session last had an answer, or had nothing to wait for. */
   private long waitingSinceNanos;
@@ -265,8 +261,7 @@ final class FramedSession extends GatewaySession {
     advancePosition(frame.getPosition());
     switch (frame.getType()) {
       case ServerFrameCodec.CHANGE -> mirrors.handleChange(frame.getPosition());
-      case ServerFrameCodec.CONFIRM, ServerFrameCodec.REJECT ->
-          releaseAnswered(frame.getNumber(), frame.getPosition());
+      case ServerFrameCodec.CONFIRM, ServerFrameCodec.REJECT -> releaseAnswered(frame.getNumber());
       case ServerFrameCodec.RETRY -> releaseRefused(frame.getNumber());
       case ServerFrameCodec.ANSWER, ServerFrameCodec.QUERY_ERROR -> {
         releaseQuery(frame.getNumber());
@@ -280,7 +275,6 @@ final class FramedSession extends GatewaySession {
       case ServerFrameCodec.WELCOME -> {
         if (!isWelcomed && !isFinished()) {
           mobility.handleFirstWelcome();
-          welcomeSequence = frame.getPosition().sequence();
         }
         isWelcomed = true;
         hasWaitingCalls = false;
@@ -341,12 +335,8 @@ final class FramedSession extends GatewaySession {
     }
   }
 
-  private void releaseAnswered(long number, Position position) {
-    // A repeated answer does not renew the deduplication entry that later resends rely on.
-    if (position.sequence() > welcomeSequence
-        || initialResendAgeMillis <= Deduplication.MAX_SAFE_RESEND_AGE_MILLIS) {
-      initialResendAgeMillis = 0;
-    }
+  private void releaseAnswered(long number) {
+    initialResendAgeMillis = 0;
     // The client does not repeat a refused Send whose earlier copy is answered.
     retryFromNumber = Math.max(retryFromNumber, number + 1);
     if (number >= interruptedThrough) {

@@ -1,0 +1,66 @@
+package dev.tenure.core.session;
+
+import dev.tenure.core.model.Sha256;
+import dev.tenure.core.port.Scheduler;
+import dev.tenure.wire.ByteWriter;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * Where the subscriptions of recently lost sockets began, so that the same client continues them on
+ * its next socket. A socket that the application has closed leaves no entry.
+ *
+ * <p>Thread: the object's shard.
+ */
+final class InterruptedSubscriptions {
+  private static final int MAX_ENTRY_COUNT = 256;
+
+  /** The host does not see a revocation while its client is offline, so the gap must be short. */
+  private static final long LIFETIME_NANOS = Duration.ofMinutes(5).toNanos();
+
+  private record Entry(ByteBuffer prefixDigest, long subscribedSequence, long endNanos) {}
+
+  private final Scheduler scheduler;
+
+  /** By the digest of the principal's name and the client id, oldest first. */
+  private final LinkedHashMap<ByteBuffer, Entry> entries = new LinkedHashMap<>(0);
+
+  InterruptedSubscriptions(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  void addEntry(Session session, List<String> prefixes, long subscribedSequence) {
+    if (!prefixes.isEmpty()) {
+      var entry =
+          new Entry(computeDigest(prefixes), subscribedSequence, scheduler.getMonotonicNanos());
+      entries.putLast(createKey(session), entry);
+      if (entries.size() > MAX_ENTRY_COUNT) {
+        entries.pollFirstEntry();
+      }
+    }
+  }
+
+  /** Removes the client's entry, and returns its sequence if it is that of {@code prefixes}. */
+  OptionalLong removeEntry(Session session, List<String> prefixes) {
+    Entry entry =
+        entries.isEmpty() || session.isPlain() ? null : entries.remove(createKey(session));
+    return entry != null
+            && scheduler.getMonotonicNanos() - entry.endNanos() <= LIFETIME_NANOS
+            && entry.prefixDigest().equals(computeDigest(prefixes))
+        ? OptionalLong.of(entry.subscribedSequence())
+        : OptionalLong.empty();
+  }
+
+  private static ByteBuffer createKey(Session session) {
+    return computeDigest(List.of(session.getPrincipal().name(), session.getClientId()));
+  }
+
+  private static ByteBuffer computeDigest(List<String> strings) {
+    var writer = new ByteWriter();
+    strings.forEach(writer::writeString);
+    return ByteBuffer.wrap(Sha256.computeDigest(writer.toByteArray()));
+  }
+}
