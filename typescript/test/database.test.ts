@@ -1,5 +1,6 @@
 /** The worker's SQL database, beside a model of the node's copy of its pages. */
 import { expect, onTestFinished, test, vi } from 'vitest';
+import { expectFailure } from '../../tools/testing/src/main/typescript/expect-failure.js';
 import type { Operation } from '../src/worker/protocol.js';
 import { Database, TransactionLostError } from '../src/worker/sql/database.js';
 import { PAGE_BYTES, PageFile } from '../src/worker/sql/page-file.js';
@@ -109,6 +110,15 @@ test('an exception inside SQLite prevents the commit of each transaction with wr
   writer.database.rollBackSavepoint(1);
   expect(writer.query('SELECT count(*) FROM notes')).toEqual([500]);
   expect([...interrupted.operations, ...writer.commit()]).toEqual([]);
+});
+
+test("an exception inside SQLite keeps another database's open transaction", async () => {
+  const writer = createNotes();
+  writer.query('DELETE FROM notes');
+
+  expect(() => createNotes().interruptStatement()).toThrow('interrupted');
+
+  await expectFailure('rolled back the transaction', () => writer.commit());
 });
 
 test('exceptions inside SQLite leak no stack, and other databases keep their settings', () => {

@@ -7,6 +7,7 @@ import type { AddressInfo } from 'node:net';
 import { join } from 'node:path';
 import { afterAll, beforeAll, expect, onTestFinished, test } from 'vitest';
 import { DevCluster } from '../../tools/e2e/src/test/typescript/dev-cluster.js';
+import { expectFailure } from '../../tools/testing/src/main/typescript/expect-failure.js';
 import { PlainClient } from './plain-client.js';
 
 const PROJECT_DIRECTORY = join(import.meta.dirname, 'tenure-application');
@@ -139,6 +140,12 @@ test('a purge erases the words of a deleted FTS5 row', async () => {
   await runSql('DELETE FROM f WHERE rowid = 2');
   await expect.poll(hasWord).toBe(true);
 
+  const position = (await fetchLedger('search')).headers.get('tenure-position') ?? '';
+  await cluster.runAdminCommand('purge', 'ledger/search', '--before', position);
+  await expectFailure('after a purge before a position', async () =>
+    expect(await hasWord(), 'after a purge before a position').toBe(false),
+  );
+
   await cluster.runAdminCommand('purge', 'ledger/search', '--before', 'now');
 
   expect(await hasWord()).toBe(false);
@@ -146,6 +153,28 @@ test('a purge erases the words of a deleted FTS5 row', async () => {
   await expect(
     cluster.runAdminCommand('purge', 'ledger/absent', '--before', 'now'),
   ).rejects.toThrow();
+});
+
+test.each([
+  ['md5', 'NotSupportedError'],
+  ['timingSafeEqual', 'not a function'],
+  ['storeHeaders', 'DataCloneError'],
+  ['storeException', 'DataCloneError'],
+  ['limitWithoutRowId', 'no such column'],
+  ['writeAfterRollback', 'no such table'],
+])('%s works as on Cloudflare', async (name, knownError) => {
+  const result = await (await fetchLedger(`${name}/difference?name=${name}`)).text();
+
+  await expectFailure(knownError, () => expect(result, result).toBe('works'));
+});
+
+test('close() without a code sends none', async () => {
+  const client = await openPlainSocket('codeless');
+
+  client.socket.send('close');
+
+  const closure = await client.closed;
+  await expectFailure('1000', () => expect(closure).toBe('1005 '));
 });
 
 test('maps stack traces to the sources, and lets a setting override a variable', async () => {

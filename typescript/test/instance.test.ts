@@ -7,6 +7,7 @@ import { inspect } from 'node:util';
 import { expect, test, vi } from 'vitest';
 import { getCurrentSection, runOutsideObject } from '../src/worker/input-gate.js';
 import { Channel, FrameBlob } from '../src/worker/channel.js';
+import { callAsPromise } from '../src/worker/conversions.js';
 import { deleteObject, getConnections } from '../src/worker/modules/tenure-objects.js';
 import { Instance, type ObjectClass } from '../src/worker/objects/instance.js';
 import type { DurableObjectState } from '../src/worker/objects/object-state.js';
@@ -164,3 +165,44 @@ test("runs another user's woken code before the section that follows the wake-up
 
   await expect.poll(() => steps).toEqual(['woken', 'section starts', 'section ends']);
 });
+
+test('runs woken code that a transaction with a timer awaits', async () => {
+  const { gate } = activateInstance(Object, {}).instance;
+  let result: unknown;
+
+  gate.enqueueEvent(() => {
+    const consumer = { section: getCurrentSection() as Section, origin: {} };
+    void gate.runExclusively('transaction', async (section) => {
+      const release = section.trackIo();
+      result = await runWhenAdmitted(String, 'done', consumer);
+      release();
+    });
+  }, {});
+
+  await expect.poll(() => result).toBe('done');
+});
+
+test.each(['block', 'transaction'] as const)(
+  "lets no earlier work of its event write between a %s's read and write",
+  async (kind) => {
+    const { gate, store } = activateInstance(Object, {}).instance;
+    const origin = {};
+    let outcome: unknown;
+
+    gate.enqueueEvent(() => {
+      const sibling = { section: getCurrentSection() as Section, origin };
+      void gate.runExclusively(kind, async () => {
+        store.get('count');
+        await new Promise<void>((resolve) => {
+          const write = () => {
+            outcome = callAsPromise(() => store.put('count', Uint8Array.of(1))).catch(String);
+            resolve();
+          };
+          timers.setImmediate(() => gate.enqueueReaction(write, sibling));
+        });
+      });
+    }, origin);
+
+    await expect.poll(() => outcome).toContain('earlier work of this event');
+  },
+);

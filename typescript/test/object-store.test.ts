@@ -90,3 +90,17 @@ test.each([
   expect(store.executeSql(`SELECT rowid FROM "a""b" ('agenda OR word')`, []).rows).toEqual([[2]]);
   expect(store.executeSql('PRAGMA quick_check', []).rows).toEqual([['ok']]);
 });
+
+test('keys can take the room of deleted rows, and rows then cannot', () => {
+  const store = new ObjectStore(owner, [], undefined, Infinity, 12 << 20);
+  onTestFinished(() => store.close());
+  const commitSql = (sql: string) => [store.executeSql(sql, []), store.takeOperations()];
+  const insert = 'INSERT INTO t VALUES (randomblob(8e6))';
+  commitSql(`CREATE TABLE t (a); ${insert}`);
+  commitSql('DELETE FROM t');
+
+  store.put('key', new Uint8Array(8e6));
+  store.takeOperations();
+
+  expect(() => commitSql(insert)).toThrow('over half of --worker-memory');
+});

@@ -3,6 +3,8 @@ import { clearTimeout, setImmediate, setTimeout } from 'node:timers';
 import { Section, type Context, type Origin, type Task } from './section.js';
 
 const SECTION_TIMEOUT_MILLIS = 30_000;
+/** How long a section holds back code that it may be awaiting. */
+const GRACE_MILLIS = 250;
 /** The most tasks of one object in an iteration of the event loop. */
 const MAX_SCHEDULED_COUNT = 256;
 
@@ -101,6 +103,8 @@ export class InputGate {
   #suspension: { readonly origin: Origin; readonly timer: NodeJS.Timeout } | undefined;
   /** Whether the running task, or its chain, has used storage or output. */
   #hasAccess = false;
+  /** The section that has admitted the running task as earlier work of its event. */
+  #enteredSection: Section | undefined;
   #computationCount = 0;
   readonly #completedComputations: Task[] = [];
   #scheduledCount = 0;
@@ -154,6 +158,22 @@ export class InputGate {
       this.#adoptCallback();
     }
     this.#hasAccess = true;
+    if (this.#innermost !== this.#root) {
+      const section = getCurrentSection();
+      if (
+        this.#enteredSection?.hasOwnAccess &&
+        !this.#enteredSection.isClosed &&
+        !this.#enteredSection.contains(section)
+      ) {
+        throw new Error(
+          'earlier work of this event cannot use storage or sockets during its transaction() or ' +
+            'blockConcurrencyWhile(); await it first',
+        );
+      }
+      for (let open = section; open !== undefined; open = open.parent) {
+        open.hasOwnAccess = true;
+      }
+    }
     this.recordForeignAccess();
   }
 
@@ -339,25 +359,44 @@ export class InputGate {
 
   /**
    * A section may be awaiting code that it has woken, or earlier work of its own event. Such code
-   * would join a transaction, so it waits while the transaction has a timer or I/O to wait for.
+   * would join it, so it first gets a grace period to end by itself: a transaction with a timer or
+   * I/O before woken code, and a section that has used storage before earlier work.
    */
   #findAwaitedTask(): [queue: Task[], index: number] | undefined {
-    const { parent, origin, pendingIoCount } = this.#innermost;
-    if (this.#handlerSection || (pendingIoCount > 0 && this.#innermost.findTransaction())) {
+    const section = this.#innermost;
+    if (this.#handlerSection) {
       return undefined;
     }
-    for (let open = parent; open !== undefined; open = open.parent) {
+    const awaitsIo = section.pendingIoCount > 0 && section.findTransaction() !== undefined;
+    for (let open = section.parent; open !== undefined; open = open.parent) {
       for (const queue of [open.priorityTasks, open.tasks]) {
         const isWoken = queue === open.priorityTasks;
         const index = queue.findIndex(
-          ({ isContinuation, context }) => isContinuation && (isWoken || context.origin === origin),
+          ({ isContinuation, context }) =>
+            isContinuation && (isWoken || context.origin === section.origin),
         );
-        if (index >= 0) {
+        const needsGrace = isWoken ? awaitsIo : section.hasOwnAccess;
+        const isHeld =
+          !isWoken && (awaitsIo || (section.pendingIoCount > 0 && section.hasOwnAccess));
+        if (index >= 0 && !isHeld && (!needsGrace || this.#checkGracePeriod(section))) {
           return [queue, index];
         }
       }
     }
     return undefined;
+  }
+
+  /** Starts the grace period if it has not started, and returns whether it is over. */
+  #checkGracePeriod(section: Section): boolean {
+    if (section.gracePeriod === 'none') {
+      section.gracePeriod = 'running';
+      const endGracePeriod = () => {
+        section.gracePeriod = 'over';
+        this.#scheduleTasks();
+      };
+      runOutsideObject(() => setTimeout(endGracePeriod, GRACE_MILLIS));
+    }
+    return section.gracePeriod === 'over';
   }
 
   #scheduleTasks(): void {
@@ -382,6 +421,9 @@ export class InputGate {
     if (task === undefined) {
       return;
     }
+    const isEarlierWork =
+      queue !== this.#innermost.tasks && queue === task.context.section.findOpenAncestor().tasks;
+    this.#enteredSection = isEarlierWork ? this.#innermost : undefined;
     this.#enterTask(task.context);
     try {
       currentContext.run(task.context, task.run);
@@ -395,7 +437,7 @@ export class InputGate {
     if (running === undefined) {
       return;
     }
-    this.#running = undefined;
+    this.#running = this.#enteredSection = undefined;
     const awaitsComputation = this.#computationCount > 0;
     const continuesHandler =
       handlerSection?.isSettled === false &&

@@ -11,6 +11,10 @@ export class Section {
   isClosed = false;
   /** Whether code from outside the section has used storage or output while it was open. */
   hasForeignAccess = false;
+  /** Whether its own code has used storage or output. */
+  hasOwnAccess = false;
+  /** Starts when code that it may be awaiting is held back. */
+  gracePeriod: 'none' | 'running' | 'over' = 'none';
   /** For a handler: whether it has returned or thrown, so that its other work is background work. */
   isSettled = false;
   /** The timers and I/O of the runtime that its own code waits for. */

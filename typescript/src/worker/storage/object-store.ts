@@ -339,6 +339,7 @@ export class ObjectStore {
     let operations = this.#operations;
     if (this.#pageOperations.length > 0) {
       this.#storedPageCount = undefined;
+      this.#checkPageGrowth();
       const laterOperations = operations.splice(this.#pageOperationIndex);
       operations = operations.concat(this.#pageOperations.splice(0), laterOperations);
     }
@@ -368,9 +369,28 @@ export class ObjectStore {
     this.#database = undefined;
   }
 
+  #exceedsMemory(addedBytes: number): boolean {
+    const roomBytes = this.#maxMemoryBytes - addedBytes;
+    return (
+      this.memoryBytes > roomBytes &&
+      this.#entryMemoryBytes +
+        (this.#storedPageCount ??= this.#file.countStoredPages()) * PAGE_MEMORY_BYTES >
+        roomBytes
+    );
+  }
+
+  /** SQLite's limit does not apply to free pages, whose room keys may have taken. */
+  #checkPageGrowth(): void {
+    const countOperations = (kind: string) =>
+      this.#pageOperations.filter(([name]) => name === kind).length;
+    if (this.#exceedsMemory(0) && countOperations('put') > countOperations('delete')) {
+      throw new RefusedError('limit_exceeded', MEMORY_LIMIT_MESSAGE);
+    }
+  }
+
   /** Counts the pages of earlier commits, so the node decides on those of this one. */
   #checkGrowth(addedBytes: number): void {
-    if (addedBytes > 0 && this.memoryBytes + addedBytes > this.#maxMemoryBytes) {
+    if (addedBytes > 0 && this.#exceedsMemory(addedBytes)) {
       throw new RefusedError('limit_exceeded', MEMORY_LIMIT_MESSAGE);
     }
     const roomBytes = this.#maxStateBytes - this.#entries.byteCount - addedBytes;

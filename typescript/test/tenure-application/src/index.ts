@@ -12,6 +12,7 @@ import {
 import configuration from '../wrangler.toml';
 import answerModule from './answer.wasm';
 import data from './data.bin';
+import { DIFFERENCES } from './differences.js';
 
 interface Env {
   GREETING: string;
@@ -90,6 +91,14 @@ export class Ledger extends TenureObject<Env> {
       console.log('calling fetch');
       return fetch(searchParams.get('url') ?? '');
     }
+    if (pathname === '/difference') {
+      try {
+        await DIFFERENCES[searchParams.get('name') ?? '']?.(this.ctx.storage);
+        return new Response('works');
+      } catch (error) {
+        return new Response(String(error));
+      }
+    }
     if (pathname === '/sql') {
       return Response.json(this.ctx.storage.sql.exec(searchParams.get('text') ?? '').toArray());
     }
@@ -104,6 +113,10 @@ export class Ledger extends TenureObject<Env> {
   override webSocketMessage(socket: WebSocket, message: string): void {
     if (message === '') {
       socket.send(socket.deserializeAttachment() as string);
+      return;
+    }
+    if (message === 'close') {
+      socket.close();
       return;
     }
     const text = 'é😀a'.repeat(Number(message));
