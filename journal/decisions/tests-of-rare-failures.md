@@ -16,4 +16,4 @@ Several simulation tests passed by their seed, and others had been given looser 
 ## Decision
 
 Each has two tests. One asserts the original bound for every seed up to the first that fails, and is expected to fail; it tries so many that a miss has a chance below one in a million.
-The other must pass, and asserts that bound for most of 11 seeds, or for a median a bound just above the measured one. A looser bound on one seed was rejected, because it also admits a regression of every seed.
+The other must pass, and limits the failures among 24 seeds to what chance explains at the measured rate, or for a median a bound just above the measured one. A looser bound on one seed was rejected, because it also admits a regression of every seed.

@@ -35,8 +35,8 @@ class PartialFailureScenarioTest {
   /** An expected failure ends at its first failing seed, which is about every tenth. */
   private static final int MAX_SEED_COUNT = 200;
 
-  /** What fails with every tenth seed must still hold for most of these. */
-  private static final int SAMPLE_SEED_COUNT = 11;
+  /** Each bound on the failures among these is exceeded by chance in under 1% of all builds. */
+  private static final int SAMPLE_SEED_COUNT = 24;
 
   /** The clients' longest wait, and the withdrawals beyond one for each affected node. */
   private record FaultResult(Duration maxWait, long excessWithdrawalCount) {}
@@ -89,16 +89,17 @@ class PartialFailureScenarioTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"PACKET_LOSS", "SLOW_CPU"})
-  void servesEveryClientWithMostSeedsDuringARandomFault(LastingFault fault) {
+  @CsvSource({"PACKET_LOSS, 8, 8", "SLOW_CPU, 3, 0"})
+  void servesEveryClientWithMostSeedsDuringARandomFault(
+      LastingFault fault, int maxSlowCount, int maxRepeatedCount) {
     List<FaultResult> results = streamResults(fault, SAMPLE_SEED_COUNT).toList();
 
     assertThat(results)
-        .filteredOn(result -> result.maxWait().compareTo(SERVICE_TIMEOUT) < 0)
-        .hasSizeGreaterThan(SAMPLE_SEED_COUNT / 2);
+        .filteredOn(result -> result.maxWait().compareTo(SERVICE_TIMEOUT) >= 0)
+        .hasSizeLessThanOrEqualTo(maxSlowCount);
     assertThat(results)
-        .filteredOn(result -> result.excessWithdrawalCount() == 0)
-        .hasSizeGreaterThan(SAMPLE_SEED_COUNT / 2);
+        .filteredOn(result -> result.excessWithdrawalCount() > 0)
+        .hasSizeLessThanOrEqualTo(maxRepeatedCount);
     for (FaultResult result : results.subList(0, 2)) {
       assertThat(result.maxWait()).isLessThan(SERVICE_TIMEOUT.multipliedBy(2));
       assertThat(result.excessWithdrawalCount()).isLessThanOrEqualTo(1);
@@ -231,11 +232,11 @@ class PartialFailureScenarioTest {
   }
 
   @ParameterizedTest
-  @ValueSource(doubles = {0.05, 0.15, 0.3})
-  void noNodeResignsWithMostSeedsIfAllLosePackets(double lossRate) {
+  @CsvSource({"0.05, 4", "0.15, 7", "0.3, 3"})
+  void noNodeResignsWithMostSeedsIfAllLosePackets(double lossRate, int maxFailedCount) {
     assertThat(LongStream.range(SEED, SEED + SAMPLE_SEED_COUNT))
-        .filteredOn(seed -> countResignationsInPacketLoss(lossRate, seed) == 0)
-        .hasSizeGreaterThan(SAMPLE_SEED_COUNT / 2);
+        .filteredOn(seed -> countResignationsInPacketLoss(lossRate, seed) > 0)
+        .hasSizeLessThanOrEqualTo(maxFailedCount);
   }
 
   @Test

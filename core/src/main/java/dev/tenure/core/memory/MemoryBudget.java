@@ -345,7 +345,9 @@ public final class MemoryBudget {
       return 0;
     }
     long requiredBytes = Math.max(loads.getMax(), Math.min(loads.getSum(), limitBytes / 10));
-    long transientBytes = isOutage ? 0 : current.getUsedBytes(MemoryPurpose.LOAD);
+    long transientBytes =
+        current.getUsedBytes(MemoryPurpose.IMAGE)
+            + (isOutage ? 0 : current.getUsedBytes(MemoryPurpose.LOAD));
     return requiredBytes + headroomBytes - current.getCommonBytes() - transientBytes;
   }
 

@@ -133,6 +133,28 @@ class HibernationInOutageTest {
     assertThat(objects.post(FIRST, "require refused").body()).contains("missing_key");
   }
 
+  @Test
+  void evictsAnObjectThatIsWrittenDuringEachWriteOfItsImage() {
+    IntStream.range(0, 10).forEach(index -> objects.post(FIRST, "fill k" + index + " 4000000"));
+    objects.post(FIRST, LARGE_WRITE);
+    SimulatedNode owner = objects.findOwner(FIRST);
+    TestSocket socket = openSocket(owner, FIRST);
+    objects.runFor(Duration.ofSeconds(5));
+    owner.getDirectory().getImages().maxLatencyMillis = 300;
+    socket.send("put a 1");
+    var states = new Reservation(getBudget(owner), MemoryPurpose.STATE);
+    states.resizeTo(getBudget(owner).getAttainableBytes(MemoryPurpose.STATE) - 12_000_000);
+
+    for (int count = 0; count < 10 && objects.getEventCount("object_hibernated") == 0; count++) {
+      socket.send("put a 1");
+      objects.runFor(Duration.ofMillis(1500));
+    }
+
+    assertThat(objects.getEventCount("object_hibernated")).isOne();
+    states.release();
+    assertWriteIsConfirmedInOutage(FIRST);
+  }
+
   /** The log holds the memory that the states have left, as the backlog of an outage does. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

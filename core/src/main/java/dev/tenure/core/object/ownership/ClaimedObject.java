@@ -179,7 +179,12 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
 
   @Override
   public void loadState(Runnable onLoaded) {
-    reloadState(onLoaded, _ -> {});
+    image.runAfterWrite(
+        () -> {
+          if (isRunning) {
+            reloadState(onLoaded, _ -> {});
+          }
+        });
   }
 
   @Override
@@ -561,7 +566,8 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
 
   /**
    * Starts to replace the state with an image, and keeps the claim and the connections. The state
-   * stays if the object is used before the image is stored.
+   * stays if the object is used before the image is stored. That may happen each time, so in later
+   * attempts such work waits for the image.
    *
    * @return false if the object is busy, or if no image can be stored
    */
@@ -569,6 +575,14 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
     long idleNanos = getResident().getStateIdleNanos();
     if (state == null || idleNanos == 0 || !checkpointer.isCommitted() || !canKeepImage()) {
       return false;
+    }
+    if (!image.isWriting() && image.wasOutdated()) {
+      StateSnapshot last = state.snapshot();
+      return tryDropState(
+          () -> {
+            image.storeDroppedState(getHistory(), last, this::isRunning);
+            onHibernated.run();
+          });
     }
     if (!image.isWriting()) {
       long startNanos = host.scheduler().getMonotonicNanos();
@@ -588,7 +602,7 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
 
   /** Whether the object has an image for its hibernation, or can expect one. */
   public boolean canKeepImage() {
-    return state == null ? image.isStored() : image.canStore(stateBytes);
+    return state == null ? hasImage() : image.canStore(stateBytes);
   }
 
   public boolean isWritingImage() {
@@ -597,7 +611,7 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
 
   @Override
   public boolean hasImage() {
-    return image.isStored();
+    return image.isStored() || image.isWriting();
   }
 
   /** Hibernates at once if the object is idle. Without an image, the reload needs the bucket. */
