@@ -23,6 +23,7 @@ import dev.tenure.cli.history.InspectCommand;
 import dev.tenure.cli.history.ListCommand;
 import dev.tenure.cli.history.LossesCommand;
 import dev.tenure.cli.history.PurgeCommand;
+import dev.tenure.cli.history.ReleaseCommand;
 import dev.tenure.cli.history.RepairCommand;
 import dev.tenure.cli.history.RestoreCommand;
 import dev.tenure.cli.history.SalvageCommand;
@@ -98,6 +99,7 @@ public final class Main {
           RestoreCommand.class,
           PurgeCommand.class,
           DeleteCommand.class,
+          ReleaseCommand.class,
           SalvageCommand.class,
           RepairCommand.class,
           CollectCommand.class,

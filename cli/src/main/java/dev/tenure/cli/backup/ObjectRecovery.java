@@ -63,6 +63,7 @@ final class ObjectRecovery {
   /** Exceeds a node's default idle timeout. */
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(90);
 
+  private static final Duration KEPT_CLAIM_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
   private final StoredGeneration generation;
@@ -230,25 +231,28 @@ final class ObjectRecovery {
    */
   private Occupant waitForRelease(CreationBatch batch, @Nullable AdminClient admin) {
     CommandEnvironment environment = CommandEnvironment.getCurrent();
+    OwnerResolver owners = batch.getInstaller().owners();
     Occupant found = findOccupant(batch);
-    if ((admin != null || found instanceof Written)
-        && isOpen(batch.getInstaller().owners(), found)) {
+    if (admin != null && isOpen(owners, found)) {
       requestRelease(admin);
     }
-    while (isOpen(batch.getInstaller().owners(), found)
-        && environment.getMonotonicNanos() - startNanos < RELEASE_TIMEOUT.toNanos()) {
+    while (isOpen(owners, found)) {
+      // A node keeps the claim of an idle object with writes for its --claim-timeout.
+      boolean keepsClaim = admin == null && found instanceof Written;
+      long elapsedNanos = environment.getMonotonicNanos() - startNanos;
+      if (keepsClaim && elapsedNanos >= KEPT_CLAIM_TIMEOUT.toNanos()) {
+        throw new BucketSession.HistoryException(
+            "is open on a node; stop its clients, and give --admin-url so that the node releases it");
+      } else if (elapsedNanos >= RELEASE_TIMEOUT.toNanos()) {
+        break;
+      }
       environment.sleep(POLL_INTERVAL);
       found = findOccupant(batch);
     }
     return found;
   }
 
-  /** A node keeps the claim of an idle object with writes for up to its {@code --claim-timeout}. */
-  private void requestRelease(@Nullable AdminClient admin) {
-    if (admin == null) {
-      throw new BucketSession.HistoryException(
-          "is open on a node; stop its clients, and give --admin-url so that the node releases it");
-    }
+  private void requestRelease(AdminClient admin) {
     try {
       OwnerOptions.runCommand(admin, id, "release", Map.of());
     } catch (OperatorException e) {

@@ -13,6 +13,7 @@ import dev.tenure.core.object.model.SystemKeys;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.Operation;
+import dev.tenure.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,6 +85,16 @@ class ReusedNameExportTest extends MessageFixtureTest {
         .hasLineCount(1)
         .contains("\"type\":\"tenure:deleted\"", ObjectKey.of(TARGET).toString(), "\"entries\":[]")
         .doesNotContain(TARGET.name());
+  }
+
+  @Test
+  @ExpectedFailure(message = "its sender was deleted later")
+  void exportOfAGivenTimeAcceptsAMessageThatADeletedSenderHasSentLater() {
+    createClusterWithFormat(4);
+    deliverMessage(SENDER, 2500, TARGET, 3000);
+    eraseObject(SENDER, "delete");
+
+    checkSuccess(run("export", "--at", Instant.ofEpochMilli(2000).toString()));
   }
 
   /** The tombstones of a restored cluster precede its first epoch. */

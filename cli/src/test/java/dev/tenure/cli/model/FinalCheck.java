@@ -81,10 +81,11 @@ record FinalCheck(
       }
       // An idle owner answers from its state, and has not noticed the damage of its head.
       if (deployment
-          .runCommand("inspect " + object.getId())
+          .runCommand("export " + object.getId())
           .errorOutput()
           .contains("tenure repair")) {
         allAnswer = false;
+        deployment.runCommand("release " + object.getId());
         operator.repairObject(object, false, CommandProcess.NEVER_KILLED);
       }
     }

@@ -135,7 +135,11 @@ final class Operator {
     Cut actual = Cut.parse("the restored cluster", expected.interval(), export, model);
     for (ObjectModel object : model.getObjects()) {
       State state = actual.getLine(object.getId()).state();
-      if (!state.equals(expected.getLine(object.getId()).state())) {
+      State backedUp = expected.getLine(object.getId()).state();
+      if (backedUp.isDeleting() && !state.isDeleting()) {
+        // A restore omits a deletion that is stamped after the generation's start.
+        model.checkCut(actual);
+      } else if (!state.equals(backedUp)) {
         throw new Violation(
             "cut", "%s is restored as %s from %s", object.getId(), state, expected.source());
       }

@@ -33,7 +33,12 @@ class ReplacementTest {
     writeObject(object);
     String command = "restore-backup --replace " + object.getId() + backupOption;
 
-    assertThat(deployment.runCommand(command).errorOutput()).contains("--admin-url");
+    var refusal = new CompletableFuture<CommandProcess.Result>();
+    var _ = deployment.coroutines.start(() -> refusal.complete(deployment.runCommand(command)));
+    while (!deployment.coroutines.waitFor(refusal, Duration.ofMillis(200))) {
+      clients.read(object);
+    }
+    assertThat(refusal.join().errorOutput()).contains("--admin-url");
     assertThat(deployment.requireSuccess(command + " --admin-url http://node:7012").output())
         .contains("recovered through");
   }

@@ -340,7 +340,7 @@ public final class OwnerResolver {
   private String describeOwner(ObjectKey key, HeadStatus status, IncarnationId log) {
     String advice =
         ", although its head is missing, damaged or out of date. A node that runs the object stores"
-            + " the head again when it releases it, and the drain of a dead node's log salvages its"
+            + " the head again when it releases it, as for 'tenure release', and the drain of a dead node's log salvages its"
             + " writes; run this again afterwards if that is still necessary";
     if (streamLogsAheadOf(key, status.stored().head()).anyMatch(log::equals)) {
       return "has confirmed writes in log " + log + advice;
