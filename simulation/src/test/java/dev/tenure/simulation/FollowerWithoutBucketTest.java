@@ -8,6 +8,7 @@ import dev.tenure.simulation.fault.LastingFault;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketFaults;
 import dev.tenure.simulation.workload.Ledger;
+import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -149,19 +150,36 @@ class FollowerWithoutBucketTest {
   @Test
   void declaresNoLossWhileItCanAdmitNoRecoverer() {
     var cluster = SimulatedCluster.startNodes(3, 1);
-    SimulatedNode owner = cluster.activateObject(OBJECT_ID);
-    List<SimulatedNode> followers = cluster.getFollowers(owner);
-    followers.getLast().kill();
-    Runnable endFault = LastingFault.BUCKET_HANGS.start(cluster.getFleet(), followers.getFirst());
-    Observation write = cluster.writeAndWaitForAck(OBJECT_ID, owner);
-    cluster.crashNodeAndWipeDisk(owner);
-    followers.getLast().start();
+    Observation write = endAllProcessesThatItKnows(cluster);
 
     cluster.runFor(cluster.getFleet().getConfig().cluster().recoveryGrace().multipliedBy(2));
-    endFault.run();
+    cluster.getNodes().forEach(node -> node.getBucketFaults().clear());
 
     assertThat(cluster.read(OBJECT_ID).execution()).isEqualTo(write.execution());
     assertThat(cluster.getEventCount("loss_declared")).isZero();
+  }
+
+  @Test
+  @ExpectedFailure(message = "the read is answered")
+  void votesAfterAllProcessesThatItKnowsHaveEnded() {
+    var cluster = SimulatedCluster.startNodes(3, 1);
+    Observation write = endAllProcessesThatItKnows(cluster);
+
+    cluster.runFor(Duration.ofMinutes(1));
+
+    assertThat(readWithinTimeout(cluster).execution()).isEqualTo(write.execution());
+  }
+
+  /** Returns a write that only the disk of the follower without the bucket holds. */
+  private static Observation endAllProcessesThatItKnows(SimulatedCluster cluster) {
+    SimulatedNode owner = cluster.activateObject(OBJECT_ID);
+    List<SimulatedNode> followers = cluster.getFollowers(owner);
+    followers.getLast().kill();
+    LastingFault.BUCKET_HANGS.start(cluster.getFleet(), followers.getFirst());
+    Observation write = cluster.writeAndWaitForAck(OBJECT_ID, owner);
+    cluster.crashNodeAndWipeDisk(owner);
+    followers.getLast().start();
+    return write;
   }
 
   private static Observation readWithinTimeout(SimulatedCluster cluster) {

@@ -3,6 +3,7 @@ package dev.tenure.simulation;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.simulation.MutantLoader.Patch;
+import dev.tenure.simulation.actor.HeadWitnessTest;
 import dev.tenure.simulation.actor.InheritanceTest;
 import java.lang.reflect.InvocationTargetException;
 import java.util.List;
@@ -311,6 +312,21 @@ class RuleMutationTest {
             "claimReadsBothLogsAfterTheHeirHasCrashed",
             "a=123",
             new Patch("object.ownership.Takeover", "nextLog = heirLog;", "nextLog = null;")),
+        new Mutation(
+            "R18: a claim precedes the permit",
+            HeadWitnessTest.class,
+            "claimsNothingAfterAWithdrawalUntilItsPermitIsStored",
+            "Expecting empty",
+            new Patch("object.ownership.Ownership", "host.cluster().mayOwnObjects()", "true")),
+        new Mutation(
+            "R18: an owner's permit stays withheld",
+            ReplicationScenarioTest.class,
+            "recoversAcknowledgedWriteAfterOwnerLosesItsDiskDuringBucketOutage",
+            "is withheld",
+            new Patch(
+                "cluster.membership.OwnershipPermit",
+                "new Body(mayOwnObjects)",
+                "new Body(false)")),
         new Mutation(
             "R23: an heir ignores stop records",
             InheritanceTest.class,

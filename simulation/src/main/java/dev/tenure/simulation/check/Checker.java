@@ -65,6 +65,7 @@ public final class Checker {
             durability,
             quorum,
             oneOwner,
+            new PermitInvariant(bucket),
             positions,
             losses,
             restorability,

@@ -29,7 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** R18: a witness tells a lost or rolled-back head from that of a new or unchanged object. */
-class HeadWitnessTest extends DamageFixture {
+public class HeadWitnessTest extends DamageFixture {
   private final BucketStore bucket;
 
   HeadWitnessTest() {

@@ -21,6 +21,7 @@ import dev.tenure.core.storage.history.OwnerResolver;
 import dev.tenure.simulation.fleet.DataDirectory;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.objects.BucketAccess;
+import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.ServerFrame;
 import java.time.Duration;
@@ -218,6 +219,16 @@ public class InheritanceTest extends DamageFixture {
 
   @Test
   void firesAlarmsBesideAnHeirWhoseLogWaitsForDisks() {
+    checkAlarmsBesideStuckHeir(false);
+  }
+
+  @Test
+  @ExpectedFailure(message = "the alarm has run")
+  void firesAlarmsInTheShareOfAnHeirWhoseLogWaitsForDisks() {
+    checkAlarmsBesideStuckHeir(true);
+  }
+
+  private void checkAlarmsBesideStuckHeir(boolean includesItsShare) {
     for (int index = 0; index < 3; index++) {
       objects.fleet.addNode("zone-" + index);
     }
@@ -245,7 +256,10 @@ public class InheritanceTest extends DamageFixture {
     assertThat(readLease(log).state()).isEqualTo(Lease.State.CLOSED);
     assertThat(ids)
         .filteredOn(
-            id -> !killedLogs.contains(succession.findHeirLog(ObjectKey.of(id), 0).incarnation()))
+            id ->
+                includesItsShare
+                    || !killedLogs.contains(
+                        succession.findHeirLog(ObjectKey.of(id), 0).incarnation()))
         .isNotEmpty()
         .allMatch(id -> objects.readHead(id).getLastPosition().sequence() > 1, "the alarm has run");
   }

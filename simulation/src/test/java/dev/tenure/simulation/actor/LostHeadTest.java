@@ -10,6 +10,7 @@ import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ServerFrame;
 import java.time.Duration;
@@ -180,6 +181,42 @@ class LostHeadTest extends DamageFixture {
     assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1 b=2");
   }
 
+  @Test
+  @ExpectedFailure(message = "the head beside a running owner")
+  void createsNoSecondOwnerBesideAStalledOneWithoutAPermit() {
+    objects.post(FIRST, "put a 1");
+    SimulatedNode owner = objects.findOwner(FIRST);
+    SimulatedNode other = objects.fleet.addNode("zone-0");
+    objects.waitUntilSettled();
+    deleteKeys(HEAD_KEY, HeadWitness.PREFIX, "permits/");
+    owner.suspend(false);
+
+    objects.submit(other, FIRST, "POST", "put b 2", "key", null);
+    objects.runFor(Duration.ofSeconds(8));
+
+    assertThat(getBucket().listKeys(HEAD_KEY)).as("the head beside a running owner").isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(message = "the number of owners")
+  void createsNoSecondOwnerBesideOneThatHasClaimedSinceItsAnswer() {
+    SimulatedNode creator = objects.fleet.getNodes().getFirst();
+    creator.getBucketFaults().unavailablePrefix = "history/";
+    // A creator that waits for 300 ms asks again.
+    activateOn(creator);
+    objects.runFor(Duration.ofMillis(30));
+    SimulatedNode owner = objects.fleet.getNodes().getLast();
+    activateOn(owner);
+    objects.runFor(Duration.ofMillis(30));
+    assertThat(objects.findResidentOwner(FIRST)).contains(owner);
+    deleteKeys(HEAD_KEY, HeadWitness.PREFIX);
+
+    creator.getBucketFaults().clear();
+    objects.runFor(Duration.ofSeconds(1));
+
+    assertThat(objects.getEventCount("object_claimed")).as("the number of owners").isOne();
+  }
+
   /** Only an earlier release creates a head beside a running owner. */
   @Test
   void ownerDeclaresTheLossAndYieldsIfAnotherNodeHasCreatedAHead() {
@@ -195,7 +232,9 @@ class LostHeadTest extends DamageFixture {
     deleteKeys(HeadWitness.PREFIX);
     long appendedEnd = owner.getLogStatus().appendedEnd();
 
-    objects.waitUntil("the owner yields", () -> objects.getEventCount("checkpoint_fenced") == 1);
+    // The idle timeout starts the checkpoint.
+    objects.runFor(objects.fleet.getConfig().activation().idleTimeout().plusSeconds(1));
+    assertThat(objects.getEventCount("checkpoint_fenced")).isEqualTo(1);
     objects.waitUntil(
         "the floor has passed the lost records",
         () -> owner.getLogStatus().floorOffset() >= appendedEnd);

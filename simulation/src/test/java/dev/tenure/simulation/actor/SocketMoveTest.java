@@ -385,10 +385,12 @@ class SocketMoveTest {
     client.failHandshakes(Duration.ofHours(1));
     SimulatedNode node = client.getNode();
 
-    // The object's round and the first final round take 2 s each. A further one would end after 6
-    // s.
+    // The object's round and the first final round take 2 s each, and so would a further one.
     node.shutDown(Duration.ofSeconds(12), () -> {});
-    objects.waitUntil("its objects have left", () -> listResidents(List.of(node)).isEmpty());
+    objects.fleet.runUntil(
+        "its objects have left",
+        () -> listResidents(List.of(node)).isEmpty(),
+        Duration.ofSeconds(3));
     objects.runFor(Duration.ofMillis(3500));
 
     assertThat(node.isRunning()).isFalse();

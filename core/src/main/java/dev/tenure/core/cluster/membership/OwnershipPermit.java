@@ -6,7 +6,6 @@ import dev.tenure.core.bucket.Json;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.wire.MalformedDataException;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +45,10 @@ public final class OwnershipPermit {
   public static void read(
       BucketClient bucket, IncarnationId incarnation, Consumer<State> callback) {
     String key = getKey(incarnation);
-    bucket.get(key, found -> callback.accept(decode(key, found)));
+    bucket.get(
+        key,
+        found ->
+            callback.accept(found.map(value -> decode(key, value.body())).orElse(State.ABSENT)));
   }
 
   public boolean isGranted() {
@@ -81,14 +83,10 @@ public final class OwnershipPermit {
             });
   }
 
-  private static State decode(String key, Optional<Bucket.Found> found) {
-    if (found.isEmpty()) {
-      return State.ABSENT;
-    }
+  /** A damaged {@code body} counts as granted. */
+  public static State decode(String key, byte[] body) {
     try {
-      return Json.decode(key, found.get().body(), Body.class).mayOwnObjects()
-          ? State.GRANTED
-          : State.WITHHELD;
+      return Json.decode(key, body, Body.class).mayOwnObjects() ? State.GRANTED : State.WITHHELD;
     } catch (MalformedDataException _) {
       return State.GRANTED;
     }
