@@ -86,7 +86,7 @@ final class RecoveryBatch {
    * Returns the recovered objects, and reports the others to the scan or to {@code errorOutput}.
    */
   List<RecoveredObject> recoverObjects(byte[] sourceDigest, PrintWriter errorOutput) {
-    if (scan.getErrorCount() > 0 || !runPhase(ObjectRecovery::readPendingWork)) {
+    if (recoveries.isEmpty() || !runPhase(ObjectRecovery::readPendingWork)) {
       return List.of();
     }
     var run = CreationRun.start(target, "restore-backup", sourceDigest, !listWakeUps().isEmpty());

@@ -42,16 +42,6 @@ class RecoveryBatchTest extends MessageFixtureTest {
   }
 
   @Test
-  void recoversNothingIfAnotherObjectIsInNoGeneration() {
-    checkSuccess(runBackup());
-    deleteObject(LARGE_KEY);
-
-    checkFailure(runRestore("test", "board/large", "board/unknown"), "no writes in any generation");
-
-    assertThat(listKeys(HistoryKeys.getBlobPrefix(LARGE_KEY))).isEmpty();
-  }
-
-  @Test
   void uploadsNothingIfAnotherObjectHasARecordOfAHigherFormat() {
     appendRecord(FAILING, 1, new Operation.EraseReplies(1));
     checkSuccess(runBackup());

@@ -5,8 +5,12 @@ import static dev.tenure.simulation.actor.ObjectFleet.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Principal;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
+import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.simulation.port.BucketStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +50,20 @@ class IdempotencyTimeTest {
   @Test
   void refusesATimeThatIsNoNumber() {
     assertThat(postWithTime("yesterday")).isEqualTo("bad_request");
+  }
+
+  @Test
+  void appliesANewKeyAfterTheDeletionOfADamagedObject() {
+    fleet.post(FIRST, "fill large 100000");
+    fleet.waitUntil("the object is released", () -> fleet.readHead(FIRST).owner() == null);
+    BucketStore bucket = fleet.fleet.getBucket();
+    bucket.listKeys(HistoryKeys.getBlobPrefix(ObjectKey.of(FIRST))).forEach(bucket::corruptBody);
+    fleet.executeCommand(FIRST, new ObjectCommand.Delete());
+    fleet.runFor(Duration.ofSeconds(70));
+    fleet.request(FIRST, "POST", "put b 1", null, null);
+
+    assertThat(postWithTime(formatTime(-3600))).isEqualTo("deduplication_expired");
+    assertThat(postWithTime(formatTime(0))).isEqualTo("applied");
   }
 
   private String formatTime(long offsetSeconds) {
