@@ -61,6 +61,8 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 - [One connection for each client](decisions/one-connection-per-client.md)
 - [Resuming a connection that the application has revoked](decisions/resuming-connections.md)
 - [Reporting connections that end without `onClose`](decisions/lost-connections.md)
+- [What a new subscriber may read of the history](decisions/catch-up-of-new-subscribers.md)
+- [How many expired idempotency keys an object remembers](decisions/expired-idempotency-keys.md)
 
 ## Failure and recovery
 
@@ -80,6 +82,8 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 - [The backlog of an outage stays on disk](decisions/backlog-on-disk.md)
 - [A log's index on disk](decisions/log-index-on-disk.md)
 - [Wrong clocks, copied disks, replicas and invented positions](decisions/clocks-and-copies.md)
+- [Followers without the bucket](decisions/followers-without-the-bucket.md)
+- [Silent members and the creation of an object](decisions/silent-members-and-creation.md)
 
 ## Placement
 
@@ -122,6 +126,8 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 - [A monotonic erasure limit](decisions/erasure-limit.md)
 - [Erasures delete versions](decisions/erasing-versions.md)
 - [Why erasing stored answers needs format 3](decisions/reply-erasure-format.md)
+- [Requests for erasures in a cut](decisions/erasure-requests-in-cuts.md)
+- [Send times of deleted senders](decisions/send-times-of-deleted-senders.md)
 
 ## Memory
 
@@ -136,6 +142,8 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 - [Heap sizing](decisions/heap-sizing.md)
 - [A handler that exhausts the heap](decisions/heap-exhaustion.md)
 - [ZGC or G1](decisions/garbage-collector.md)
+- [The memory of recoveries](decisions/recovery-memory.md)
+- [A hibernating object pins its image](decisions/pinned-images.md)
 
 ## TypeScript objects
 
@@ -143,6 +151,8 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 - [How a shard runs objects whose code is in another process](decisions/script-workers.md)
 - [Large messages and memory limits of scripts](decisions/script-messages-and-memory.md)
 - [What a script's write costs](decisions/script-write-cost.md)
+- [What a script's transaction owns](decisions/script-transaction-ownership.md)
+- [Exceptions that unwind SQLite](decisions/sqlite-interruptions.md)
 
 ## Clients and examples
 
@@ -154,6 +164,7 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 - [The whiteboard page: rendering a large board, and access by default](decisions/whiteboard-page.md)
 - [Hosting Yjs without a Yjs library](decisions/yjs.md)
 - [The Yjs example on the real library](decisions/yjs-on-the-library.md)
+- [Order of stored writes beside a frozen tab](decisions/stored-write-order.md)
 
 ## Operations
 
@@ -188,3 +199,5 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 - [CI in concurrent groups](decisions/concurrent-ci.md)
 - [TypeScript tests that failed when a process stalled](decisions/tests-under-stalls.md)
 - [Rare test failures](decisions/rare-test-failures.md)
+- [Tests of failures that only some seeds show](decisions/tests-of-rare-failures.md)
+- [Review of the tests and promises that changed after 0.3.0](decisions/review-of-changed-tests.md)
