@@ -56,7 +56,10 @@ class DevCommandTest {
   @AfterEach
   void stopProcesses() throws IOException {
     for (Process process : processes) {
+      List<ProcessHandle> children = process.children().toList();
       process.descendants().forEach(ProcessHandle::destroyForcibly);
+      // They hold ports of the block, which the next test may reserve.
+      children.forEach(child -> child.onExit().join());
       process.destroyForcibly().onExit().join();
     }
     ports.close();
