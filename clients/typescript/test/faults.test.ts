@@ -1,6 +1,7 @@
 // For a longer run: FIRST_SEED=1 SEED_COUNT=2000 npx vitest run clients/typescript/test/faults
 // With EARLIER_LIBRARY=CHECKOUT/clients/typescript, half of the tabs run that library.
 import { expect, test } from 'vitest';
+import { expectFailure } from '../../../tools/testing/src/main/typescript/expect-failure.js';
 import { runFaults } from './simulation/fault-run.js';
 import { bundleLibrary, LIBRARY_CODE } from './simulation/simulated-browser.js';
 
@@ -30,6 +31,10 @@ test.each([
 ])('keeps every edit and mirror right under the faults of seed %i', async (seed) => {
   await expect(runFaults(seed, LIBRARY_CODES)).resolves.not.toHaveLength(0);
 });
+
+// Without Web Locks, the machine sleeps, and another tab takes and resends a running tab's held write.
+test('lists no held write as refused that another tab has resent', () =>
+  expectFailure('false refusal', async () => void (await runFaults(153))));
 
 test('repeats the history of a seed', async () => {
   expect(await runFaults(1)).toEqual(await runFaults(1));

@@ -19,6 +19,7 @@ interface Edit extends EditBasis {
   unknownResendCount: number;
   /** Whether a `flush` has promised that its discard is on disk. */
   isDiscardSaved?: boolean;
+  evictionCountAtDiscard?: number;
   /** `forfeited`: it had no saved copy when its tab ended, or when the browser deleted the store. */
   state: 'open' | 'confirmed' | 'discarded' | 'forfeited';
 }

@@ -309,9 +309,10 @@ class FaultRun {
       const restoreItems = this.#browser.storage.snapshotLocalStorage();
       const erasedEpoch = this.#erasedEpoch;
       this.#restoreItems = () => {
-        restoreItems();
-        const survivingEpoch = Math.max(erasedEpoch, this.#durablyErasedEpoch);
-        this.#erasedEpoch = Math.min(this.#erasedEpoch, survivingEpoch);
+        if (restoreItems().some((key) => key.startsWith('tenure-client/deleted/'))) {
+          const survivingEpoch = Math.max(erasedEpoch, this.#durablyErasedEpoch);
+          this.#erasedEpoch = Math.min(this.#erasedEpoch, survivingEpoch);
+        }
       };
     } else {
       tab.dispatchEvent('pageshow');
@@ -351,7 +352,10 @@ class FaultRun {
     const payloads = tab.client.status === 'closed' ? [] : listPayloads(tab);
     const isSaved = await tab.store.flush();
     if (isSaved && deletionCount === this.#deletionCount && this.#runningDeletionCount === 0) {
-      discardedPayloads.forEach((payload) => (this.#ledger.getEdit(payload).isDiscardSaved = true));
+      for (const edit of discardedPayloads.map((payload) => this.#ledger.getEdit(payload))) {
+        edit.isDiscardSaved = true;
+        edit.evictionCountAtDiscard = deletionCount;
+      }
       payloads.forEach((payload) => (this.#ledger.getEdit(payload).isSaved = true));
       return true;
     }
@@ -369,7 +373,7 @@ class FaultRun {
       if (decision === 'resend') {
         edit.wasResent = true;
         // A frozen tab offers its copy again if the discard's record was evicted.
-        edit.isDiscardSaved = false;
+        edit.isDiscardSaved &&= edit.evictionCountAtDiscard === this.#deletionCount;
         edit.unknownResendCount += write.error.outcome === 'unknown' ? 1 : 0;
         this.#watchAnswer(write.payload, client.resendHeldWrites([write])[0]);
       } else if (decision === 'discard') {

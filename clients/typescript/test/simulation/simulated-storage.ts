@@ -78,10 +78,17 @@ export class SimulatedStorage {
     this.#items.clear();
   }
 
-  /** Returns a function that restores the current items, as a crash before their removal commits. */
-  snapshotLocalStorage(): () => void {
+  /**
+   * Returns a function that restores the current items, as a crash before their removal or their
+   * next value commits. That function returns the keys that it has changed.
+   */
+  snapshotLocalStorage(): () => string[] {
     const items = new Map(this.#items);
-    return () => items.forEach((value, key) => this.#items.set(key, value));
+    return () => {
+      const changed = [...items].filter(([key, value]) => this.#items.get(key) !== value);
+      changed.forEach(([key, value]) => this.#items.set(key, value));
+      return changed.map(([key]) => key);
+    };
   }
 
   connectTab(): TabStorage {
