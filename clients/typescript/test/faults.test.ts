@@ -34,7 +34,9 @@ test.each([
 
 // Without Web Locks, the machine sleeps, and another tab takes and resends a running tab's held write.
 test('lists no held write as refused that another tab has resent', () =>
-  expectFailure('false refusal', async () => void (await runFaults(153))));
+  expectFailure('false refusal', async () => {
+    await runFaults(153);
+  }));
 
 test('repeats the history of a seed', async () => {
   expect(await runFaults(1)).toEqual(await runFaults(1));
