@@ -21,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -110,6 +111,18 @@ class MoveStallTest {
     openObjects(1, 400, 0);
 
     assertThat(measureDrain(20, 200).getLast()).as("the slowest stall").isLessThan(250);
+  }
+
+  /** Only some seeds draw such slow writes for one of 30 objects. */
+  @Test
+  @Tag("long")
+  @ExpectedFailure(message = "the slowest stall")
+  void noLargeObjectStallsForAQuarterOfASecond() {
+    for (long seed = 1; seed <= 150; seed++) {
+      openObjects(seed, 30, 3);
+
+      assertThat(measureDrain(4, 4000).getLast()).as("the slowest stall").isLessThan(250);
+    }
   }
 
   /** With S3's latency, one request alone can take 240 ms, and would hide further round trips. */
