@@ -107,7 +107,8 @@ public final class SeedRun {
       runWithLastingFault(cluster, workload);
       return;
     }
-    if (allowsLastingFault && new SplittableRandom(seed).nextDouble() < BUCKET_LOSS_SHARE) {
+    // Without the split, this draw would equal the world's first, which decided isBeyondBudget.
+    if (allowsLastingFault && new SplittableRandom(seed).split().nextDouble() < BUCKET_LOSS_SHARE) {
       runWithBucketLoss(cluster, workload);
       return;
     }

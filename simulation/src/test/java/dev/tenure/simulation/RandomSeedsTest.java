@@ -8,7 +8,7 @@ import java.util.HashSet;
 import org.junit.jupiter.api.Test;
 
 class RandomSeedsTest {
-  /** CI sets the variable to 2,000. */
+  /** CI sets the variable to 2,250. */
   private static final int SEED_COUNT =
       Integer.parseInt(System.getenv().getOrDefault("TENURE_SIMULATION_SEEDS", "200"));
 
@@ -22,6 +22,7 @@ class RandomSeedsTest {
         .containsKeys(
             "claim_replaced",
             "client_diverged",
+            "fault_restarts_beside_bucket_loss",
             "final_segment_adopted",
             "history_purged",
             "joint_ensemble",

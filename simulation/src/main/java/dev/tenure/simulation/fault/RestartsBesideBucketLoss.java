@@ -54,7 +54,10 @@ public final class RestartsBesideBucketLoss {
     Runnable endBucketLoss = fault.start(fleet, firstAffectedNode);
     boolean isEarly = world.drawChance(0.3);
     // The only other zone stays in the ensembles until commits need no second zone (R1).
-    Duration zoneTimeout = Duration.ofNanos(2 * fleet.getConfig().cluster().getRevocationNanos());
+    boolean isOnlyOtherZone = countZones(otherNodes) == 1 && countZones(fleet.getNodes()) > 1;
+    Duration zoneTimeout =
+        Duration.ofNanos(
+            isOnlyOtherZone ? 2 * fleet.getConfig().cluster().getRevocationNanos() : 0);
     fleet.runFor(isEarly ? Duration.ZERO : WITHDRAWAL_TIMEOUT.plus(zoneTimeout));
     for (int count = world.getRandom().nextInt(1, 5); count > 0; count--) {
       fleet.runFor(Duration.ofNanos(world.drawNanos(1, 6000)));
@@ -81,6 +84,10 @@ public final class RestartsBesideBucketLoss {
    */
   public boolean mayBlockRecovery() {
     return earlyRestartedNodes.containsAll(otherNodes);
+  }
+
+  private static long countZones(List<SimulatedNode> nodes) {
+    return nodes.stream().map(SimulatedNode::getZone).distinct().count();
   }
 
   private void restartNode(SimulatedNode node) {

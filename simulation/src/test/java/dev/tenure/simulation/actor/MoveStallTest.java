@@ -108,9 +108,11 @@ class MoveStallTest {
   @Test
   @ExpectedFailure(message = "the slowest stall")
   void noMoveStallsForAQuarterOfASecond() {
-    openObjects(1, 400, 0);
+    for (int seed = 1; seed <= 12; seed++) {
+      openObjects(seed, 30, 3);
 
-    assertThat(measureDrain(20, 200).getLast()).as("the slowest stall").isLessThan(250);
+      assertThat(measureDrain(4, 4000).getLast()).as("the slowest stall").isLessThan(250);
+    }
   }
 
   /** Only some seeds draw such slow writes for one of 30 objects. */

@@ -29,7 +29,9 @@ class WitnessOutageTest extends DamageFixture {
     MOVE,
     FAILOVER,
     FAILURE_AFTER_MOVE,
-    FAILURE_AFTER_FAILOVER
+    FAILURE_AFTER_FAILOVER,
+    INHERITANCE,
+    FAILURE_AFTER_INHERITANCE
   }
 
   static Stream<Arguments> listScenarios() {
@@ -52,7 +54,7 @@ class WitnessOutageTest extends DamageFixture {
     nodes.forEach(node -> node.getBucketFaults().conflictingPrefix = HeadWitness.PREFIX);
     assertThat(objects.post(FIRST, "put b 2").status()).isEqualTo(200);
 
-    changeOwner(change);
+    changeOwner(change, format);
     if (isBucketDown) {
       nodes.forEach(node -> node.getBucketFaults().outage = BucketFaults.Outage.HANG);
     }
@@ -98,8 +100,10 @@ class WitnessOutageTest extends DamageFixture {
     assertThat(ids).map(id -> objects.get(id, "get").body()).containsOnly("a=2");
   }
 
-  /** Returns once the head has a new epoch, which cannot start. */
-  private void changeOwner(Change change) {
+  /** Returns once the head has a new epoch, in which only an heir can run the object. */
+  private void changeOwner(Change change, int format) {
+    boolean isInheritance =
+        change == Change.INHERITANCE || change == Change.FAILURE_AFTER_INHERITANCE;
     SimulatedNode owner = objects.findOwner(FIRST);
     long epoch = objects.readHead(FIRST).epoch();
     switch (change) {
@@ -107,17 +111,21 @@ class WitnessOutageTest extends DamageFixture {
         return;
       }
       case MOVE, FAILURE_AFTER_MOVE -> owner.shutDown(() -> {});
-      case FAILOVER, FAILURE_AFTER_FAILOVER -> {
+      case FAILOVER, FAILURE_AFTER_FAILOVER, INHERITANCE, FAILURE_AFTER_INHERITANCE -> {
         owner.kill();
-        // Any heirs have then finished, and the drain has not started.
-        objects.runFor(Duration.ofMillis(2500));
+        // After 2,500 ms any heirs have finished, and the drain has not started.
+        objects.runFor(Duration.ofMillis(isInheritance ? 500 : 2500));
         objects.submit(FIRST, "GET", "get", null, null);
       }
     }
     objects.waitUntil("the epoch has risen", () -> objects.readHead(FIRST).epoch() > epoch);
     objects.runFor(Duration.ofMillis(200));
-    assertThat(objects.findResidentOwner(FIRST)).isEmpty();
-    if (change == Change.FAILURE_AFTER_MOVE || change == Change.FAILURE_AFTER_FAILOVER) {
+    assertThat(objects.findResidentOwner(FIRST).isPresent())
+        .as("an owner runs")
+        .isEqualTo(isInheritance && format == 5);
+    if (change == Change.FAILURE_AFTER_MOVE
+        || change == Change.FAILURE_AFTER_FAILOVER
+        || change == Change.FAILURE_AFTER_INHERITANCE) {
       objects.fleet.getReadyNodes().stream()
           .filter(node -> node.getLogStatus().incarnation().equals(objects.readHead(FIRST).owner()))
           .findFirst()
