@@ -76,6 +76,28 @@ function createEarlierFile(sql: string): NodeCopy {
   return copy;
 }
 
+test("a worker's first deep recursion commits all of its finished statements, or none", () => {
+  const notes = createNotes();
+  const nestedJson = '['.repeat(100) + ']'.repeat(100);
+  let rowCount = 500;
+  const insertRecursively = (): never => {
+    notes.query('INSERT INTO notes VALUES (random(), 0), (random(), json_valid(?))', 0, nestedJson);
+    rowCount += 2;
+    return insertRecursively();
+  };
+
+  expect(insertRecursively).toThrow(/call stack/);
+  try {
+    notes.commit();
+  } catch (error) {
+    expect(error).toBeInstanceOf(TransactionLostError);
+    rowCount = 500;
+  }
+
+  expect(notes.reload().query('SELECT count(*) FROM notes')).toEqual([rowCount]);
+  expect(notes.reload().query('PRAGMA quick_check')).toEqual(['ok']);
+});
+
 test('after one interruption, deep recursion fails between statements', () => {
   expect(() => createNotes().interruptStatement()).toThrow('interrupted');
   const notes = createNotes();

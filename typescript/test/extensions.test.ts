@@ -2,7 +2,7 @@
 import { decodeText, TenureClient } from '@tenure/client';
 import { once } from 'node:events';
 import { readFileSync } from 'node:fs';
-import { createServer } from 'node:http';
+import { createServer, request, type IncomingMessage } from 'node:http';
 import type { AddressInfo } from 'node:net';
 import { join } from 'node:path';
 import { afterAll, beforeAll, expect, onTestFinished, test } from 'vitest';
@@ -175,6 +175,14 @@ test('close() without a code sends none', async () => {
 
   const closure = await client.closed;
   await expectFailure('1000', () => expect(closure).toBe('1005 '));
+});
+
+test('a TRACE through the entry is no internal error', async () => {
+  const outgoing = request(`${cluster.urls[0] ?? ''}/settings`, { method: 'TRACE' }).end();
+
+  const [response] = (await once(outgoing, 'response')) as [IncomingMessage];
+
+  await expectFailure('500', () => expect(response.resume().statusCode).not.toBe(500));
 });
 
 test('maps stack traces to the sources, and lets a setting override a variable', async () => {

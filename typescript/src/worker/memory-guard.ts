@@ -18,6 +18,9 @@ const DISCARDED_SHARE = 1 / 8;
 const SUSPICIOUS_SHARE = 1 / 2;
 const GUILTY_SHARE = 1 / 3;
 
+/** What a worker holds besides its objects, one of which may take half of the limit. */
+const RUNTIME_BYTES = 32 << 20;
+
 /** A worker whose module variables leak would otherwise reset instances without end. */
 const MAX_FAILED_SUSPECT_COUNT = 4;
 
@@ -93,7 +96,7 @@ function measureLiveBytes(): number {
 
 function checkMemory(): void {
   const liveBytes = measureLiveBytes();
-  const isSuspicious = liveBytes > getMaxMemoryBytes() * SUSPICIOUS_SHARE;
+  const isSuspicious = liveBytes - RUNTIME_BYTES > getMaxMemoryBytes() * SUSPICIOUS_SHARE;
   failedSuspectCount = isSuspicious ? failedSuspectCount : 0;
   const generation =
     isSuspicious && failedSuspectCount < MAX_FAILED_SUSPECT_COUNT ? closeSuspect() : undefined;

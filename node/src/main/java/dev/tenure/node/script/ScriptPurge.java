@@ -24,6 +24,7 @@ record ScriptPurge(
   private static final String MERGE_METHOD = "\0mergeFullText";
 
   private static final int MORE_STEPS_STATUS = 202;
+  private static final int DONE_STATUS = 204;
 
   CompletableFuture<ObjectCommand.Result> run() {
     return purge
@@ -50,9 +51,12 @@ record ScriptPurge(
             response -> {
               HostError error = response.findError();
               if (error != null) {
-                return CompletableFuture.completedFuture(createFailure(error));
+                return CompletableFuture.completedFuture(createFailure(error.message()));
               } else if (response.getStatus() == MORE_STEPS_STATUS) {
                 return runMergeSteps(response.body(), firstResult);
+              } else if (response.getStatus() != DONE_STATUS) {
+                return CompletableFuture.completedFuture(
+                    createFailure("its bundle cannot merge them; run tenure build again"));
               }
               return cursor.length == 0
                   ? CompletableFuture.completedFuture(firstResult)
@@ -60,11 +64,11 @@ record ScriptPurge(
             });
   }
 
-  private ObjectCommand.Result createFailure(HostError cause) {
+  private ObjectCommand.Result createFailure(String cause) {
     return new ObjectCommand.Failed(
         HostError.of(
             ErrorCode.OUTCOME_UNKNOWN,
             "the history of %s is erased, but its FTS5 tables may keep the words of deleted rows: %s"
-                .formatted(objectId, cause.message())));
+                .formatted(objectId, cause)));
   }
 }
