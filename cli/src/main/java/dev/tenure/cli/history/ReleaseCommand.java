@@ -1,5 +1,6 @@
 package dev.tenure.cli.history;
 
+import dev.tenure.cli.admin.OwnerOptions;
 import dev.tenure.cli.common.Output;
 import dev.tenure.node.admin.ObjectCommandRequest;
 import java.util.Map;

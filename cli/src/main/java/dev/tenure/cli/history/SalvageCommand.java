@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
+import dev.tenure.cli.admin.OwnerOptions;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.ObjectIdConverter;
 import dev.tenure.cli.common.Output;

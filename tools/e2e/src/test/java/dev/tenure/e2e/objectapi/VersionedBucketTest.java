@@ -117,9 +117,10 @@ class VersionedBucketTest {
       cluster.nodes.startStoppedNodes();
       cluster.waitUntilKeyEquals(NAME, "comment", SECRET);
 
+      // The probe's onDelete would send the name to another object.
       cluster
           .nodes
-          .runCommand("delete", "probe/" + NAME, "--admin-url=" + owner.getAdminUrl())
+          .runCommand("delete", "--force", "probe/" + NAME, "--admin-url=" + owner.getAdminUrl())
           .requireSuccess();
       cluster.nodes.getNodes().forEach(LocalNode::terminate);
 

@@ -1,7 +1,6 @@
-package dev.tenure.cli.history;
+package dev.tenure.cli.admin;
 
 import dev.tenure.api.ObjectId;
-import dev.tenure.cli.admin.AdminClient;
 import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.node.admin.ObjectCommandRequest;
 import dev.tenure.node.config.AdminTokenOption;
@@ -25,7 +24,7 @@ public final class OwnerOptions {
 
   @Mixin private AdminTokenOption token = new AdminTokenOption();
 
-  ObjectCommandRequest.Answer runCommand(
+  public ObjectCommandRequest.Answer runCommand(
       ObjectId id, String command, Map<String, String> parameters) throws InterruptedException {
     return runCommand(new AdminClient(adminUrl, token), id, command, parameters);
   }
