@@ -4,20 +4,20 @@ An independent review by a model that wrote none of the changes. It read each te
 or changed lines since commit `c1523f93`, and ran none of them. Changed signatures and added cases are left out.
 
 A change is **as strict** if it fails wherever the old test showed a defect. **Asserted a bug** means that the old test did, and that the
-new one is as strict. Each **weaker** item went to its author, with the remedy in the last column.
+new one is as strict. Each **weaker** item went to its author. A second reading, through commit `8b773c9e`, found what became of it.
 
 | Test or page | Change | Verdict | Reason, or remedy |
 |---|---|---|---|
-| `PartialFailureScenarioTest`, slow CPU | One seed within 5 s became 6 of 11, and 10 s for two of them | Weaker | 2% of seeds fail, so require 10 of 11, and no repeated withdrawal. |
-| The same, all nodes lose packets | No resignation with one seed became none with 6 of 11 | Weaker | If 30% of seeds failed, it would pass with a chance of 92%, not 70%. Require 9 of 11. |
+| `PartialFailureScenarioTest`, slow CPU | One seed within 5 s became 6 of 11, and 10 s for two of them | Weaker; restored | Now 21 of 24 seeds, and no repeated withdrawal in any. |
+| The same, all nodes lose packets | No resignation with one seed became none with 6 of 11 | Weaker; restored | If 30% of seeds failed, it would have passed with a chance of 92%, not 70%. Now at most 3 to 7 of 24 may fail. |
 | The same, one node loses packets | Adds 5 s and one withdrawal for most seeds | As strict | The old bounds still hold for two seeds. |
-| `LostHeadTest.ownerDeclaresTheLoss*` | A planted head; no bound of 1 s on the fence | Weaker | No node creates that head any more, but the fence needs a bound. |
-| `SocketMoveTest.repeatsNoRound*` | 6 s in all became 3.5 s after the objects have left | Weaker | Bound the objects' departure too. |
+| `LostHeadTest.ownerDeclaresTheLoss*` | A planted head; no bound of 1 s on the fence | Weaker; restored | No node creates that head any more. The fence now follows its checkpoint's start within 1 s. |
+| `SocketMoveTest.repeatsNoRound*` | 6 s in all became 3.5 s after the objects have left | Weaker; mostly restored | The objects must now leave within 3 s, so the total may be 6.5 s. A further round still fails it. |
 | `SocketMoveTest`, zones and scale-out | No wait of 30 s; more schedules | As strict | |
-| `SeedRun` | About a tenth of the seeds run a new scenario in place of the general faults | Weaker | Run that many more seeds. |
-| `ForcedDeletionTest` | The new request after the deletion has no key | Weaker | Show that a new key with `Idempotency-Time` applies. |
-| `fault-run.ts`, erasure | Not demanded after a browser crash, unless it was durable | Weaker | The crash is harsher now, but exempt only one that has overwritten the record. |
-| `fault-run.ts`, discard | Each resend ends the check of a saved discard | Weaker | End it only after an eviction. |
+| `SeedRun` | About a tenth of the seeds run a new scenario in place of the general faults | Weaker; restored | CI runs 2,250 seeds in place of 2,000. |
+| `ForcedDeletionTest` | The new request after the deletion has no key | Weaker; restored | `IdempotencyTimeTest` and `IdempotencyGapTest` show when a new key applies. |
+| `fault-run.ts`, erasure | Not demanded after a browser crash, unless it was durable | Weaker; restored | Only a crash that overwrites the deletion's record is exempt, and the old run had none. The manual does not list that case. |
+| `fault-run.ts`, discard | Each resend ends the check of a saved discard | Weaker; narrowed | Only a resend after an eviction ends it now. |
 | `FeedTest.writeMegabyte` | 50 keys in place of one | As strict | It follows the narrower promise on mirrors below; `SubscriptionTest` has the old case. |
 | `MoveStallTest` | Lower p50 and p99; a large object's maximum went from 250 to 550 ms | As strict | One request can take 240 ms. A new test at constant latency fails with any further round trip. |
 | `TakeoverOrderScenarioTest` | With heirs: 900 objects, constant latency, 8 of 10 writes | As strict | The order was not asserted with heirs before. |
@@ -31,9 +31,11 @@ new one is as strict. Each **weaker** item went to its author, with the remedy i
 | `SalvageEditTest.appliesNoDatabasePage*` | The lost write follows a gap | Asserted a bug | Without a gap, the page fits the unchanged database. |
 | `RevocationTest`, `offline-store.test.ts` | A Close in place of a Welcome; the resumed write first | Asserted a bug | They accepted a Welcome for a closed socket, and a wrong order. |
 | `ScriptObjectTest`, `load-balancers.test.ts` | No stored answer behind the entry; no repeated GET | Asserted a bug | One user got another's answer, and a GET may write. |
-| `promises.md`: beyond the budget | The objects that a log's node was taking over wait too | Weaker | A caveat for an open bug. It needs a known issue and an expected failure. |
-| `promises.md`: the fault budget | After the others crash, a log waits for a node without the bucket | Weaker | The same: two of three disks were promised to suffice. |
-| `promises.md`: the fault model | One row removed, four narrowed or made exact | As strict | "Unrevoked owner" omits a silent node of 0.3.0 and a member that claims after its answer, which need a known issue. |
-| `erasure.md`, `load-balancers.md`, `typescript.md` | Words in FTS5 indexes, two kinds of name behind nginx, new differences from `workerd` | Weaker | Caveats for open bugs. Each needs a known issue, or an argument that no fix exists. |
-| `health.md`, `api.md`, `offline-store.md`, `erasure.md`, `import-export.md`, `typescript.md` | A node without the bucket leaves ensembles; a mirror may get the whole state; a client waits for its store; keys are refused after a forced deletion; a cut keeps a handler's erasure; each version has the workers' memory limit | Weaker, on purpose | Each is the cost of a fix, and belongs in the changelog. |
+| `promises.md`: beyond the budget | The objects that a log's node was taking over wait too | Weaker; restored | It was a caveat for an open bug, which is now a known issue with an expected failure. |
+| `promises.md`: the fault budget | After the others crash, a log waits for a node without the bucket | Weaker; restored | The same. |
+| `promises.md`: the fault model | One row removed, four narrowed or made exact | As strict | A second owner beside a silent node of 0.3.0, or one that claims after its answer, is now a known issue. |
+| `erasure.md`, `load-balancers.md`, `typescript.md` | Words in FTS5 indexes, two kinds of name behind nginx, new differences from `workerd` | Weaker; listed | Caveats for open bugs, which are now known issues too. |
+| `health.md`, `api.md`, `offline-store.md`, `erasure.md`, `import-export.md`, `typescript.md` | A node without the bucket leaves ensembles; a mirror may get the whole state; a client waits for its store; keys are refused after a forced deletion; a cut keeps a handler's erasure; each version has the workers' memory limit | Weaker, on purpose | Each is the cost of a fix. The changelog has them, and the cut's is a known issue. |
+| `Operator`, `FinalCheck` | A restored cluster may lack a pending deletion; `release` precedes a repair | As strict | The first follows the product, and `checkCut` still demands every earlier write. |
+| `typescript.md`: transactions | Code that a `storage.transaction` wakes may run before its end, and a rollback then resets the object | Weaker | No other event was to run meanwhile. It needs a known issue. |
 | `limits.md`, `http.md`, and the other pages | Past senders do not count; the same 40,000 keys | As strict | No documented limit is lower. The new limits on SQL patterns and depth are Cloudflare's. |
