@@ -201,3 +201,4 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 - [Rare test failures](decisions/rare-test-failures.md)
 - [Tests of failures that only some seeds show](decisions/tests-of-rare-failures.md)
 - [Review of the tests and promises that changed after 0.3.0](decisions/review-of-changed-tests.md)
+- [What the fixes after 0.3.0 cost](decisions/cost-of-the-fixes.md)
