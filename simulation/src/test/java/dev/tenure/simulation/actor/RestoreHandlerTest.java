@@ -19,6 +19,7 @@ import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.object.model.TypeOptions;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ServerFrame;
 import java.time.Duration;
@@ -172,6 +173,29 @@ class RestoreHandlerTest {
 
   @Test
   void undoesARestoreWhoseMigrationNeverEnds() {
+    restoreState(restoreIntoAnEndlessMigration());
+
+    assertThat(fleet.get(FIRST, "get").body()).isEqualTo("calls=xx title=new");
+  }
+
+  @Test
+  @ExpectedFailure(message = "the calls after the second restore")
+  void callsTheHandlerOnItsOwnStateAfterAMigrationOfSixSeconds() {
+    Position migrated = restoreIntoAnEndlessMigration();
+    fleet
+        .fleet
+        .getWorld()
+        .schedule(Duration.ofSeconds(6).toNanos(), () -> isMigrationEndless = false);
+
+    restoreState(migrated);
+
+    assertThat(fleet.get(FIRST, "get").body())
+        .as("the calls after the second restore")
+        .isEqualTo("calls=x title=new");
+  }
+
+  /** Returns the position before that restore. */
+  private Position restoreIntoAnEndlessMigration() {
     Position old = fleet.post(FIRST, "put title old").position();
     var definition = new ObjectDefinition("test", 2, Restoring::new, null, null, OPTIONS);
     fleet.fleet.setApplicationFactory(_ -> Application.of(definition));
@@ -181,10 +205,7 @@ class RestoreHandlerTest {
     isMigrationEndless = true;
     fleet.fleet.getNodes().forEach(node -> node.getLoop().setSlowTurnRate(0.01));
     restoreState(old);
-
-    restoreState(migrated);
-
-    assertThat(fleet.get(FIRST, "get").body()).isEqualTo("calls=xx title=new");
+    return migrated;
   }
 
   @Test
