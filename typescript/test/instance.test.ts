@@ -182,6 +182,49 @@ test('runs woken code that a transaction with a timer awaits', async () => {
   await expect.poll(() => result).toBe('done');
 });
 
+test('holds woken code for as long as a transaction that has read awaits its timer', async () => {
+  const { gate, store } = activateInstance(Object, {}).instance;
+  const steps: string[] = [];
+
+  gate.enqueueEvent(() => {
+    const waiter = { section: getCurrentSection() as Section, origin: {} };
+    void gate.runExclusively('transaction', async (section) => {
+      const release = section.trackIo();
+      store.get('count');
+      gate.enqueueReaction(() => steps.push('woken'), waiter);
+      await new Promise((resolve) => timers.setTimeout(resolve, 600));
+      steps.push('transaction ends');
+      release();
+    });
+  }, {});
+
+  await expect.poll(() => steps, { timeout: 20_000 }).toEqual(['transaction ends', 'woken']);
+});
+
+test('lets no earlier work write during a transaction after a computation', async () => {
+  const { gate, store } = activateInstance(Object, {}).instance;
+  const origin = {};
+  let outcome: unknown;
+
+  gate.enqueueEvent(() => {
+    const sibling = { section: getCurrentSection() as Section, origin };
+    void gate.runExclusively('transaction', async () => {
+      store.get('count');
+      await new Promise<void>((resolve) => {
+        const write = () => {
+          outcome = callAsPromise(() => store.put('count', Uint8Array.of(1))).catch(String);
+          resolve();
+        };
+        const compute = () => new Promise((done) => timers.setTimeout(done, 20));
+        const continueWork = () => void gate.startComputation(compute, sibling)?.then(write);
+        timers.setImmediate(() => gate.enqueueReaction(continueWork, sibling));
+      });
+    });
+  }, origin);
+
+  await expect.poll(() => outcome).toContain('earlier work of this event');
+});
+
 test.each(['block', 'transaction'] as const)(
   "lets no earlier work of its event write between a %s's read and write",
   async (kind) => {

@@ -376,8 +376,10 @@ export class InputGate {
             isContinuation && (isWoken || context.origin === section.origin),
         );
         const needsGrace = isWoken ? awaitsIo : section.hasOwnAccess;
-        const isHeld =
-          !isWoken && (awaitsIo || (section.pendingIoCount > 0 && section.hasOwnAccess));
+        // Woken code would otherwise write between the transaction's read and its write.
+        const isHeld = isWoken
+          ? awaitsIo && section.findTransaction()?.hasOwnAccess === true
+          : awaitsIo || (section.pendingIoCount > 0 && section.hasOwnAccess);
         if (index >= 0 && !isHeld && (!needsGrace || this.#checkGracePeriod(section))) {
           return [queue, index];
         }
@@ -423,7 +425,9 @@ export class InputGate {
     }
     const isEarlierWork =
       queue !== this.#innermost.tasks && queue === task.context.section.findOpenAncestor().tasks;
-    this.#enteredSection = isEarlierWork ? this.#innermost : undefined;
+    if (queue !== this.#completedComputations) {
+      this.#enteredSection = isEarlierWork ? this.#innermost : undefined;
+    }
     this.#enterTask(task.context);
     try {
       currentContext.run(task.context, task.run);
@@ -437,8 +441,11 @@ export class InputGate {
     if (running === undefined) {
       return;
     }
-    this.#running = this.#enteredSection = undefined;
+    this.#running = undefined;
     const awaitsComputation = this.#computationCount > 0;
+    if (!awaitsComputation) {
+      this.#enteredSection = undefined;
+    }
     const continuesHandler =
       handlerSection?.isSettled === false &&
       (awaitsComputation || this.#innermost.priorityTasks.length > 0);
