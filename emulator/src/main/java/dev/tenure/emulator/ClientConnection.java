@@ -1,5 +1,6 @@
 package dev.tenure.emulator;
 
+import dev.tenure.emulator.fault.Capacity;
 import dev.tenure.emulator.s3.S3Request;
 import dev.tenure.emulator.s3.S3Response;
 import io.netty.buffer.ByteBufUtil;
@@ -32,7 +33,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ClientConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
-  private static final int PIECE_BYTES = 1 << 20;
 
   private final Channel channel;
   private final RequestDispatcher dispatcher;
@@ -62,11 +62,11 @@ final class ClientConnection extends SimpleChannelInboundHandler<FullHttpRequest
         dispatcher.dispatch(
             S3Request.parse(request.method(), request.uri(), request.headers(), body), this);
       } catch (IllegalArgumentException e) {
-        send(S3Response.createError(400, "InvalidArgument", String.valueOf(e.getMessage())), 0);
+        send(S3Response.createError(400, "InvalidArgument", String.valueOf(e.getMessage())));
       } catch (IOException | RuntimeException e) {
         if (channel.isActive()) {
           LOGGER.warn("{} {} failed", request.method(), request.uri(), e);
-          send(S3Response.createError(500, "InternalError", e.toString()), 0);
+          send(S3Response.createError(500, "InternalError", e.toString()));
         }
       }
     } catch (InterruptedException e) {
@@ -74,13 +74,36 @@ final class ClientConnection extends SimpleChannelInboundHandler<FullHttpRequest
     }
   }
 
-  /** Sends {@code response}, pacing its body at {@code nanosPerByte}. */
-  void send(S3Response response, double nanosPerByte) throws InterruptedException {
+  /**
+   * Waits as long as a request with {@code bodyBytes} needs within {@code capacity}. Returns false
+   * if the client closed the connection while a part of the body had not been transferred.
+   */
+  boolean waitForUpload(int bodyBytes, Capacity capacity) throws InterruptedException {
+    capacity.waitForAdmission();
+    for (int offset = 0;
+        offset < bodyBytes && capacity.limitsBytes();
+        offset += capacity.getPieceBytes()) {
+      if (!channel.isActive()) {
+        return false;
+      }
+      capacity.waitForTransfer(Math.min(capacity.getPieceBytes(), bodyBytes - offset));
+    }
+    return true;
+  }
+
+  void send(S3Response response) throws InterruptedException {
+    send(response, 0, Capacity.UNLIMITED);
+  }
+
+  /** Sends {@code response}, pacing its body at {@code nanosPerByte}, within {@code capacity}. */
+  void send(S3Response response, double nanosPerByte, Capacity capacity)
+      throws InterruptedException {
     byte[] body = response.body();
     long startNanos = System.nanoTime();
     HttpResponse head = createHead(response);
-    for (int offset = 0; channel.isActive(); offset += PIECE_BYTES) {
-      int length = Math.min(PIECE_BYTES, body.length - offset);
+    for (int offset = 0; channel.isActive(); offset += capacity.getPieceBytes()) {
+      int length = Math.min(capacity.getPieceBytes(), body.length - offset);
+      capacity.waitForTransfer(length);
       long dueNanos = startNanos + (long) ((offset + length) * nanosPerByte);
       TimeUnit.NANOSECONDS.sleep(dueNanos - System.nanoTime());
       boolean first = offset == 0;

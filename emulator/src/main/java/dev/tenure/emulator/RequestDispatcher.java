@@ -49,11 +49,14 @@ final class RequestDispatcher {
       throws IOException, InterruptedException {
     // No valid bucket name starts with an underscore.
     if (request.bucket().startsWith("_")) {
-      connection.send(handleControl(request), 0);
+      connection.send(handleControl(request));
       return;
     }
     stats.recordRequest(request);
     Plan plan = faults.drawPlan(request);
+    if (!connection.waitForUpload(request.body().length, plan.capacity())) {
+      return;
+    }
     // The request takes effect in the middle of its latency, after its body has arrived.
     long uploadNanos = (long) (request.body().length * plan.nanosPerByte());
     TimeUnit.NANOSECONDS.sleep(uploadNanos + plan.latencyNanos() / 2);
@@ -85,7 +88,7 @@ final class RequestDispatcher {
       throws InterruptedException {
     TimeUnit.NANOSECONDS.sleep(plan.latencyNanos() / 2);
     stats.recordResponse(request, response.body().length);
-    connection.send(response, plan.nanosPerByte());
+    connection.send(response, plan.nanosPerByte(), plan.capacity());
   }
 
   private S3Response handleControl(S3Request request) {

@@ -18,9 +18,14 @@ import tools.jackson.databind.json.JsonMapper;
 public final class FaultSet {
   /** How one request is handled. A rule's latency adds up; the first rule's fault wins. */
   public record Plan(
-      long latencyNanos, double nanosPerByte, Deviations deviations, @Nullable Fault fault) {}
+      long latencyNanos,
+      double nanosPerByte,
+      Capacity capacity,
+      Deviations deviations,
+      @Nullable Fault fault) {}
 
   private final String json;
+  private final Capacity capacity;
   private final List<FaultRule> rules = new ArrayList<>();
 
   /**
@@ -37,6 +42,7 @@ public final class FaultSet {
       throw new IllegalArgumentException("malformed JSON: " + e.getOriginalMessage(), e);
     }
     var random = new Random(fields.readLong("seed", ThreadLocalRandom.current().nextLong()));
+    capacity = Capacity.parse(fields.readObject("capacity"));
     List<FaultFields> furtherRules = fields.readObjects("rules");
     rules.add(new FaultRule(fields, random));
     furtherRules.forEach(ruleFields -> rules.add(new FaultRule(ruleFields, random)));
@@ -55,7 +61,7 @@ public final class FaultSet {
         fault = fault == null ? rule.drawFault(request) : fault;
       }
     }
-    return new Plan(latencyNanos, nanosPerByte, deviations, fault);
+    return new Plan(latencyNanos, nanosPerByte, capacity, deviations, fault);
   }
 
   public boolean hasDeviations() {

@@ -30,6 +30,8 @@ final class FaultSetTest {
           {"conflictRuns": {"seconds": 1}}    | unknown field 'seconds'
           {"rules": [{"rules": []}]}          | unknown field 'rules'
           {"operations": ["put"]}             | operations must be among
+          {"capacity": {"bytes": 1}}          | unknown field 'bytes'
+          {"rules": [{"capacity": {}}]}       | unknown field 'capacity'
           []                                  | expected a JSON object
           {                                   | malformed JSON
           """)

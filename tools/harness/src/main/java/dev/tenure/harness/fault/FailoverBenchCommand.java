@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,6 @@ import tools.jackson.databind.node.ObjectNode;
     })
 final class FailoverBenchCommand implements Callable<Integer> {
   private static final Duration LOAD_BEFORE_FAULT = Duration.ofSeconds(1);
-  private static final Duration LOAD_AFTER_BUCKET_FAULT = Duration.ofSeconds(5);
 
   @Option(names = "--fault", description = "One of ${COMPLETION-CANDIDATES}. Default: KILL.")
   private TrialFault fault = TrialFault.KILL;
@@ -55,6 +55,14 @@ final class FailoverBenchCommand implements Callable<Integer> {
       names = "--skip-reference",
       description = "Run no trial without a fault. Use it with a --warm-up that fills the logs.")
   private boolean skipReference;
+
+  @Option(
+      names = "--scale-bucket",
+      description = {
+        "Limit the bucket to these nodes' share of one that serves 60 nodes,",
+        "and print its traffic beside the latencies."
+      })
+  private boolean scalesBucket;
 
   @Mixin private final BenchClusterOptions clusterOptions = new BenchClusterOptions();
 
@@ -117,7 +125,7 @@ final class FailoverBenchCommand implements Callable<Integer> {
     LocalNode victim = cluster.getNodes().get(trialIndex % clusterOptions.getNodeCount());
     var target =
         new TrialFault.Target(
-            cluster, victim, new PeerFirewall(), clusterOptions.getLatencyProfile());
+            cluster, victim, new PeerFirewall(), clusterOptions.getLatencyProfile(), scalesBucket);
     target.setBucketFaults();
     cluster.waitUntilHealthy();
     // Placement follows load, so the boards of the last trial would keep new ones off its
@@ -138,10 +146,8 @@ final class FailoverBenchCommand implements Callable<Integer> {
         faultDuration != null && trialFault == fault
             ? faultDuration
             : trialFault.getDefaultDuration();
-    Duration loadDuration = LOAD_BEFORE_FAULT.plus(duration);
-    if (trialFault == TrialFault.OUTAGE || trialFault == TrialFault.LONG_OUTAGE) {
-      loadDuration = loadDuration.plus(LOAD_AFTER_BUCKET_FAULT);
-    }
+    Duration loadDuration = LOAD_BEFORE_FAULT.plus(duration).plus(trialFault.getLoadAfterFault());
+    var timeline = new RecoveryTimeline(cluster);
     var stepsMillis = new AtomicLong();
     LoadReport report =
         runLoad(
@@ -149,13 +155,23 @@ final class FailoverBenchCommand implements Callable<Integer> {
             loadDuration,
             directory,
             measurementStartNanos -> {
+              CompletableFuture<Void> sampling =
+                  scalesBucket
+                      ? CompletableFuture.runAsync(
+                          () -> timeline.takeSamples(measurementStartNanos, loadDuration),
+                          Thread::startVirtualThread)
+                      : CompletableFuture.completedFuture(null);
               long faultStartNanos = measurementStartNanos + LOAD_BEFORE_FAULT.toNanos();
               TrialFault.sleepUntil(faultStartNanos);
               trialFault.inject(target, faultStartNanos + duration.toNanos());
               stepsMillis.set(Duration.ofNanos(System.nanoTime() - faultStartNanos).toMillis());
               TrialFault.sleepUntil(faultStartNanos + duration.toNanos());
               target.setBucketFaults();
+              sampling.join();
             });
+    if (scalesBucket) {
+      System.err.print(timeline.formatTable(report.toJson()));
+    }
 
     target.firewall().heal();
     cluster.getNodes().stream().filter(LocalNode::isPaused).forEach(LocalNode::resume);

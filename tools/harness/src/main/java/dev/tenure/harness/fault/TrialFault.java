@@ -5,6 +5,8 @@ import dev.tenure.harness.cluster.LocalNode;
 import dev.tenure.harness.cluster.Polling;
 import java.time.Duration;
 import java.util.List;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The faults that the failover benchmark times. */
 enum TrialFault {
@@ -21,15 +23,41 @@ enum TrialFault {
   OUTAGE(25),
   LONG_OUTAGE(120),
   CONFLICTS(40),
+  /** During the outage, the victim is lost with its disk, and is started again 10 s later. */
+  OUTAGE_WITH_LOSS(60),
+  /** The nodes are in three zones, and all in the victim's zone are lost with their disks. */
+  ZONE_LOSS(40),
   ROLLING_RESTART(40),
   RESTART_ALL(30),
   ADD_NODE(40);
 
-  /** What a fault acts on. */
+  /** The bucket of the largest measured fleet, which has {@code FULL_NODE_COUNT} nodes. */
+  private static final int FULL_NODE_COUNT = 60;
+
+  private static final int FULL_WRITES_PER_SECOND = 3500;
+  private static final int FULL_REQUESTS_PER_SECOND = 16_000;
+  private static final int FULL_BYTES_PER_SECOND = 400_000_000;
+
+  /** What a fault acts on. With {@code scalesBucket}, the bucket's limits follow the node count. */
   record Target(
-      LocalCluster cluster, LocalNode victim, PeerFirewall firewall, String latencyProfile) {
+      LocalCluster cluster,
+      LocalNode victim,
+      PeerFirewall firewall,
+      String latencyProfile,
+      boolean scalesBucket) {
     void setBucketFaults(String... rules) {
-      cluster.getEmulator().setFaults(BucketFaults.combineRules(latencyProfile, rules));
+      var faults =
+          (ObjectNode)
+              JsonMapper.shared().readTree(BucketFaults.combineRules(latencyProfile, rules));
+      if (scalesBucket) {
+        double share = (double) cluster.getNodes().size() / FULL_NODE_COUNT;
+        faults
+            .put("maxWritesPerSecond", (int) (FULL_WRITES_PER_SECOND * share))
+            .putObject("capacity")
+            .put("requestsPerSecond", (int) (FULL_REQUESTS_PER_SECOND * share))
+            .put("bytesPerSecond", (int) (FULL_BYTES_PER_SECOND * share));
+      }
+      cluster.getEmulator().setFaults(faults.toString());
     }
   }
 
@@ -44,11 +72,21 @@ enum TrialFault {
   }
 
   int getZoneCount() {
-    return this == ZONE_PAUSE ? 3 : 1;
+    return this == ZONE_PAUSE || this == ZONE_LOSS ? 3 : 1;
+  }
+
+  /** Returns how long the load continues after the fault's duration. */
+  Duration getLoadAfterFault() {
+    return Duration.ofSeconds(
+        switch (this) {
+          case OUTAGE, LONG_OUTAGE -> 5;
+          case OUTAGE_WITH_LOSS -> 40;
+          default -> 0;
+        });
   }
 
   List<LocalNode> listVictims(Target target) {
-    return this == ZONE_PAUSE
+    return getZoneCount() > 1
         ? target.cluster().getNodes().stream()
             .filter(node -> node.getZoneIndex() == target.victim().getZoneIndex())
             .toList()
@@ -70,6 +108,18 @@ enum TrialFault {
       case PARTITION -> target.firewall().isolate(target.victim(), target.cluster().getNodes());
       case SLOW_FOLLOWER -> stallRepeatedly(target.victim(), endNanos);
       case OUTAGE, LONG_OUTAGE -> target.setBucketFaults(BucketFaults.Outage.ERROR.toRule());
+      case OUTAGE_WITH_LOSS -> {
+        target.setBucketFaults(BucketFaults.Outage.ERROR.toRule());
+        sleepUntil(System.nanoTime() + (endNanos - System.nanoTime()) / 3);
+        target.victim().kill();
+        target.victim().wipeDisk();
+        Polling.sleep(Duration.ofSeconds(10));
+        target.victim().start();
+      }
+      case ZONE_LOSS -> {
+        listVictims(target).parallelStream().forEach(LocalNode::kill);
+        listVictims(target).forEach(LocalNode::wipeDisk);
+      }
       case CONFLICTS ->
           target.setBucketFaults(
               BucketFaults.SPURIOUS_CONFLICTS, BucketFaults.createLeaseConflictRuns(10));
@@ -80,7 +130,7 @@ enum TrialFault {
         }
       }
       case RESTART_ALL -> {
-        target.setBucketFaults("{\"maxWritesPerSecond\": 3500}");
+        target.setBucketFaults("{\"maxWritesPerSecond\": %d}".formatted(FULL_WRITES_PER_SECOND));
         target.cluster().killAllNodes();
         target.cluster().startStoppedNodes();
       }
