@@ -78,6 +78,24 @@ public class InheritanceTest extends DamageFixture {
   }
 
   @Test
+  void inheritsAnObjectWhoseHeadTakesLongToRead() {
+    objects.connect(FIRST, "client").waitFor(ServerFrame.Welcome.class);
+    restartAll();
+    objects
+        .fleet
+        .getNodes()
+        .forEach(node -> node.getBucketFaults().unavailablePrefix = HistoryKeys.HEAD_PREFIX);
+
+    objects.submit(FIRST, "POST", "append a 2", "key", null);
+    objects.runFor(Duration.ofSeconds(25));
+    objects.fleet.getNodes().forEach(node -> node.getBucketFaults().clear());
+
+    assertThat(objects.request(FIRST, "POST", "append a 2", "key", null).status()).isEqualTo(200);
+    assertThat(objects.getEventCount("object_inherited")).isOne();
+    waitForDrain(firstLog);
+  }
+
+  @Test
   void heirsFinishWithoutTheNoticeOfTheClose() {
     for (int index = 0; index < 7; index++) {
       objects.fleet.addNode("zone-" + index % 3);

@@ -314,7 +314,10 @@ public final class ObjectHost<R extends ResidentObject>
   @Override
   public void finishInheritance(IncarnationId log, IncarnationId heir, Runnable onDone) {
     if (current != null && current.ownership().getLog().getIncarnation().equals(heir)) {
-      current.ownership().getInheritances().finishInheritance(log, onDone);
+      current
+          .ownership()
+          .getInheritances()
+          .finishInheritance(log, current.locator()::hasBacklog, onDone);
     }
   }
 

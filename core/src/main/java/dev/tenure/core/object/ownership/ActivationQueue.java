@@ -27,6 +27,9 @@ final class ActivationQueue {
   /** For each step, on all shards together. */
   static final int MAX_RUNNING_COUNT = 32;
 
+  /** Far above the latency of a GET from a bucket without a queue. */
+  private static final long SLOW_READ_NANOS = 300_000_000;
+
   private final class Step {
     final long startNanos = scheduler.getMonotonicNanos();
     final Set<Ticket> running = new HashSet<>();
@@ -171,6 +174,16 @@ final class ActivationQueue {
     this.headReads = new Step();
     this.headQuota = new HeadQuota(scheduler, budget, shardCount);
     this.maxRunningCount = Math.ceilDiv(MAX_RUNNING_COUNT, shardCount);
+  }
+
+  /**
+   * Whether an activation is at the takeover of {@code formerOwner}, or is delayed before it knows
+   * its head's owner.
+   */
+  boolean hasBacklog(IncarnationId formerOwner) {
+    return takeovers.containsKey(formerOwner)
+        || !headReads.waiting.isEmpty()
+        || headReads.running.stream().anyMatch(read -> read.getReadDelayNanos() > SLOW_READ_NANOS);
   }
 
   Ticket createTicket() {

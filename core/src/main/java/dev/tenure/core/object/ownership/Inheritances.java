@@ -12,10 +12,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * One shard's part in the successions in which its incarnation is an heir (R22). It inherits while
- * requests keep arriving for a log's objects, and then claims their heads.
+ * requests for a log's objects arrive or wait, and then claims their heads.
  *
  * <p>Invariant: an object is inherited at most once from a log, and never after this incarnation
  * has sent a CAS of its head or has started to finish.
@@ -29,7 +30,7 @@ public final class Inheritances {
   /**
    * The longest time for which the drain waits, in units of {@link ActivationConfig#drainDelay}.
    */
-  private static final int MAX_DELAY_COUNT = 8;
+  private static final int MAX_DELAY_COUNT = 60;
 
   private final class Inheritance {
     final long startNanos = host.scheduler().getMonotonicNanos();
@@ -79,15 +80,24 @@ public final class Inheritances {
     getInheritance(log).claims.add(claim);
   }
 
-  /** See {@link dev.tenure.core.cluster.LogConsumer#finishInheritance}. */
-  public void finishInheritance(IncarnationId log, Runnable onDone) {
+  /**
+   * See {@link dev.tenure.core.cluster.LogConsumer#finishInheritance}.
+   *
+   * @param hasBacklog whether lookups wait that may be for objects of a log
+   */
+  public void finishInheritance(
+      IncarnationId log, Predicate<IncarnationId> hasBacklog, Runnable onDone) {
     Inheritance inheritance = getInheritance(log);
     long nowNanos = host.scheduler().getMonotonicNanos();
     long delayNanos = host.config().drainDelay().toNanos();
+    if (hasBacklog.test(log)) {
+      inheritance.lastRequestNanos = nowNanos;
+    }
     if (isAccepting.getAsBoolean()
         && nowNanos - inheritance.lastRequestNanos < delayNanos
         && nowNanos - inheritance.startNanos < MAX_DELAY_COUNT * delayNanos) {
-      host.scheduler().schedule(ClusterContext.TICK_NANOS, () -> finishInheritance(log, onDone));
+      host.scheduler()
+          .schedule(ClusterContext.TICK_NANOS, () -> finishInheritance(log, hasBacklog, onDone));
       return;
     }
     List<Consumer<Runnable>> claims = inheritance.claims;

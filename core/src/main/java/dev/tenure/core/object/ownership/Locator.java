@@ -176,6 +176,11 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
     }
   }
 
+  /** Whether lookups wait that may be for objects of {@code log}. */
+  public boolean hasBacklog(IncarnationId log) {
+    return queue.hasBacklog(log);
+  }
+
   public int getLookupCount() {
     return lookups.size();
   }
