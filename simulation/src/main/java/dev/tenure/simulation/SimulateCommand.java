@@ -2,6 +2,9 @@ package dev.tenure.simulation;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
+import dev.tenure.simulation.overload.OverloadModel;
+import dev.tenure.simulation.overload.OverloadRun;
+import java.time.Duration;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -18,7 +21,10 @@ public final class SimulateCommand {
   public static void main(String[] arguments) {
     System.setProperty("logback.configurationFile", "dev/tenure/simulation/logback-replay.xml");
     setLogLevel(Level.OFF);
-    System.exit(new CommandLine(new SimulateCommand()).execute(arguments));
+    System.exit(
+        new CommandLine(new SimulateCommand())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(arguments));
   }
 
   @Command(name = "seeds", description = "Runs many seeds, and counts the rare paths they reach.")
@@ -60,6 +66,29 @@ public final class SimulateCommand {
               description = "Further objects for each node, whose socket never writes.")
           int idleObjectCount) {
     new ScaleRun(System.out).run(nodeCount, idleObjectCount);
+  }
+
+  @Command(name = "overload", description = "Measures a recovery on a bucket with a capacity.")
+  void measureOverload(
+      @Parameters(paramLabel = "SCENARIO", description = "One of ${COMPLETION-CANDIDATES}.")
+          OverloadRun.Scenario scenario,
+      @Option(names = "--seed", defaultValue = "1") long seed,
+      @Option(names = "--nodes", defaultValue = "6") int nodeCount,
+      @Option(names = "--boards", defaultValue = "667", description = "For each node.")
+          int boardsPerNode,
+      @Option(
+              names = "--capacity",
+              defaultValue = "1",
+              description = "A factor for the bucket's capacity.")
+          double capacityFactor,
+      @Option(names = "--warm-up", defaultValue = "300", description = "Seconds before the fault.")
+          int warmUpSeconds,
+      @Option(names = "--seconds", defaultValue = "120", description = "Seconds after the fault.")
+          int durationSeconds) {
+    var model = new OverloadModel(nodeCount, boardsPerNode, capacityFactor);
+    new OverloadRun(model, seed)
+        .run(scenario, Duration.ofSeconds(warmUpSeconds), Duration.ofSeconds(durationSeconds))
+        .forEach(phase -> System.out.println(phase.formatReport()));
   }
 
   private static void setLogLevel(Level level) {

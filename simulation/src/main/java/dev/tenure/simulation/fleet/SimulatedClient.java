@@ -32,6 +32,8 @@ public final class SimulatedClient implements SessionTransport {
   private @Nullable SimulatedSocket socket;
   private @Nullable Standby standby;
   private boolean isMovable;
+  private long maxBackoffMillis;
+  private long backoffMillis;
   private long connectionId;
   private Cancellable connectTimer = Cancellable.NONE;
 
@@ -67,6 +69,11 @@ public final class SimulatedClient implements SessionTransport {
     isMovable = true;
   }
 
+  /** Doubles the delay of each reconnect up to {@code maxMillis}, until a socket is attached. */
+  public void enableBackoff(long maxMillis) {
+    maxBackoffMillis = maxMillis;
+  }
+
   /** Breaks the socket, with whatever is in flight on it, and connects again after the delay. */
   public void breakSocket(long delayMillis) {
     reconnect(delayMillis);
@@ -98,6 +105,10 @@ public final class SimulatedClient implements SessionTransport {
   public void reconnect(long minimumDelayMillis) {
     disconnect();
     long delayNanos = minimumDelayMillis * 1_000_000 + world.drawNanos(1, 200);
+    if (backoffMillis > 0) {
+      delayNanos += world.drawNanos(backoffMillis / 2.0, (double) backoffMillis);
+    }
+    backoffMillis = Math.min(maxBackoffMillis, Math.max(25, 2 * backoffMillis));
     connectTimer = world.schedule(delayNanos, this::connect);
   }
 
@@ -164,6 +175,7 @@ public final class SimulatedClient implements SessionTransport {
       world.trace(clientId, () -> "receives " + frame);
       if (frame instanceof ServerFrame.Welcome welcome) {
         connectionId = welcome.connectionId();
+        backoffMillis = 0;
       }
       if (standby == null && frame instanceof ServerFrame.Move move && move.isLeaving()) {
         openStandby(List.copyOf(fleet.getNodes()).iterator(), move.ticket());

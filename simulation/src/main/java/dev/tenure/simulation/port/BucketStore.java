@@ -24,9 +24,24 @@ public final class BucketStore {
   private final TreeMap<String, StoredObject> objects = new TreeMap<>();
   private final Set<String> deletedKeys = new HashSet<>();
   private final List<Observer> observers = new ArrayList<>();
+  private final BucketUsage usage = new BucketUsage();
+  private @Nullable BucketCapacity capacity;
 
   public BucketStore(World world) {
     this.world = world;
+  }
+
+  public BucketUsage getUsage() {
+    return usage;
+  }
+
+  /** Limits the throughput of all clients together. Null, the default, is no limit. */
+  public void setCapacity(@Nullable BucketCapacity newCapacity) {
+    capacity = newCapacity;
+  }
+
+  @Nullable BucketCapacity getCapacity() {
+    return capacity;
   }
 
   public void addObserver(Observer observer) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SimulatedBucket implements Bucket {
   private static final long TIMEOUT_NANOS = Duration.ofMillis(1500).toNanos();
-  private static final Failure TIMEOUT = new Failure(0, "timeout");
+  static final Failure TIMEOUT = new Failure(0, "timeout");
   private static final Found ERROR_PAGE =
       new Found("<html>restarting</html>".getBytes(StandardCharsets.UTF_8), "error-page");
 
@@ -67,6 +67,7 @@ public final class SimulatedBucket implements Bucket {
       String key, @Nullable String expectedEtag, byte[] body, Consumer<PutResult> callback) {
     var request = new Request<>("PUT", key, callback, callback::accept);
     request.recordTransit(body);
+    request.uploadBytes = store.getUsage().weighBody(key, body.length);
     Runnable rejectWith412 = () -> request.respond(new Rejected(412));
     request.start(
         () -> {
@@ -98,7 +99,9 @@ public final class SimulatedBucket implements Bucket {
     private final Consumer<T> onResult;
     private final Consumer<Failure> onFailure;
     private final boolean isWrite;
+    private final String kind;
     private long segmentBytes;
+    private long uploadBytes;
 
     Request(String method, String key, Consumer<T> onResult, Consumer<Failure> onFailure) {
       this.method = method;
@@ -106,6 +109,8 @@ public final class SimulatedBucket implements Bucket {
       this.onResult = onResult;
       this.onFailure = onFailure;
       this.isWrite = method.equals("PUT") || method.equals("DELETE");
+      int slashIndex = key.indexOf('/');
+      this.kind = method + " " + (slashIndex < 0 ? key : key.substring(0, slashIndex));
     }
 
     void read(Supplier<T> operation) {
@@ -135,10 +140,22 @@ public final class SimulatedBucket implements Bucket {
             } else if (world.drawChance(faults.slowDownRate)) {
               fail(new Failure(503, "SlowDown"));
             } else {
-              onArrival.run();
+              waitForCapacity(onArrival);
             }
           });
-      traffic.countBucketRequest(method, key);
+      store.getUsage().addCount(kind, 1, uploadBytes);
+      traffic.countBucketRequest(kind);
+    }
+
+    private void waitForCapacity(Runnable onServed) {
+      BucketCapacity capacity = store.getCapacity();
+      if (capacity == null) {
+        onServed.run();
+        return;
+      }
+      byte[] body = method.equals("GET") ? store.findBody(key) : null;
+      long byteCount = body == null ? uploadBytes : store.getUsage().weighBody(key, body.length);
+      capacity.enqueueRequest(isWrite, byteCount, onServed, this::fail);
     }
 
     void write(Supplier<T> operation, Runnable reportFalseFailure) {
@@ -161,6 +178,7 @@ public final class SimulatedBucket implements Bucket {
       traceResult("->", result);
       if (result instanceof Found found) {
         recordTransit(found.body());
+        store.getUsage().addCount(kind, 0, store.getUsage().weighBody(key, found.body().length));
       }
       endAfter(drawOneWayNanos(), () -> onResult.accept(result));
     }

@@ -52,10 +52,8 @@ public final class TrafficCounts {
     openedConnectionCount = 0;
   }
 
-  void countBucketRequest(String method, String key) {
-    int slashIndex = key.indexOf('/');
-    String prefix = slashIndex < 0 ? key : key.substring(0, slashIndex);
-    bucketRequestCounts.merge(method + " " + prefix, 1L, Long::sum);
+  void countBucketRequest(String kind) {
+    bucketRequestCounts.merge(kind, 1L, Long::sum);
     countOutput();
   }
 

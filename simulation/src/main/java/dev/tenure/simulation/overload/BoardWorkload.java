@@ -1,0 +1,124 @@
+package dev.tenure.simulation.overload;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Principal;
+import dev.tenure.client.protocol.CallResult;
+import dev.tenure.client.protocol.SessionListener;
+import dev.tenure.core.session.routing.SessionRequest;
+import dev.tenure.simulation.check.Violation;
+import dev.tenure.simulation.fleet.Fleet;
+import dev.tenure.simulation.fleet.SimulatedClient;
+import dev.tenure.simulation.port.World;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * The sockets of the whiteboard benchmark, in an open loop. One write stands for a whole stroke.
+ * The workload has its own random source, so a seed sends the same writes to every build.
+ */
+final class BoardWorkload {
+  private static final double MEAN_INTERVAL_SECONDS = 16;
+  private static final int MEAN_STROKE_BYTES = 5000;
+  private static final int MEDIAN_CONTENT_BYTES = 60_000;
+  private static final int MAX_CONTENT_BYTES = 8 << 20;
+  private static final long MAX_BACKOFF_MILLIS = 2000;
+
+  static final class Write {
+    final int boardIndex;
+    final long sentNanos;
+    long confirmedNanos = Long.MAX_VALUE;
+
+    Write(int boardIndex, long sentNanos) {
+      this.boardIndex = boardIndex;
+      this.sentNanos = sentNanos;
+    }
+  }
+
+  private final Fleet fleet;
+  private final World world;
+  private final SplittableRandom random;
+  private final List<Write> writes = new ArrayList<>();
+
+  BoardWorkload(Fleet fleet, long seed) {
+    this.fleet = fleet;
+    this.world = fleet.getWorld();
+    this.random = new SplittableRandom(seed).split();
+  }
+
+  /** Returns all writes in the order in which they were sent. */
+  List<Write> getWrites() {
+    return writes;
+  }
+
+  /** Connects the sockets of a new board. The first one writes at once. */
+  void openBoard(int boardIndex, boolean hasContent) {
+    var confirmedCounts = new BitSet();
+    var first = new Participant(boardIndex, confirmedCounts);
+    double contentBytes = MEDIAN_CONTENT_BYTES * StrictMath.exp(1.7 * random.nextGaussian());
+    first.sendWrite(hasContent ? Math.min(MAX_CONTENT_BYTES, contentBytes) : MEAN_STROKE_BYTES);
+    first.scheduleStroke();
+    for (int count = drawParticipantCount(); count > 1; count--) {
+      new Participant(boardIndex, confirmedCounts).scheduleStroke();
+    }
+  }
+
+  private int drawParticipantCount() {
+    int percentile = random.nextInt(100);
+    if (percentile < 87) {
+      return percentile < 62 ? 1 : 2;
+    }
+    return percentile < 99 ? random.nextInt(3, 10) : random.nextInt(24, 49);
+  }
+
+  private final class Participant implements SessionListener {
+    private final int boardIndex;
+    private final BitSet confirmedCounts;
+    private final SimulatedClient client;
+
+    Participant(int boardIndex, BitSet confirmedCounts) {
+      this.boardIndex = boardIndex;
+      this.confirmedCounts = confirmedCounts;
+      ObjectId objectId = Board.getObjectId(boardIndex);
+      client =
+          new SimulatedClient(
+              fleet,
+              objectId,
+              hello -> new SessionRequest(objectId, Principal.ANONYMOUS, "", "", hello),
+              this);
+      client.enableMoves();
+      client.enableBackoff(MAX_BACKOFF_MILLIS);
+    }
+
+    void scheduleStroke() {
+      world.schedule(
+          (long) (1e9 * MEAN_INTERVAL_SECONDS * random.nextExponential()),
+          () -> {
+            sendWrite(MEAN_STROKE_BYTES * random.nextDouble(0.2, 1.8));
+            scheduleStroke();
+          });
+    }
+
+    void sendWrite(double unscaledBytes) {
+      var payload = new byte[(int) (unscaledBytes / OverloadModel.BYTE_SCALE)];
+      random.nextBytes(payload);
+      var write = new Write(boardIndex, world.getNowNanos());
+      writes.add(write);
+      client.getSession().send(payload, result -> checkResult(write, result));
+    }
+
+    /** A count that is confirmed twice shows a lost write. */
+    private void checkResult(Write write, CallResult result) {
+      if (!(result instanceof CallResult.Success(_, byte[] reply))) {
+        throw new Violation("progress", "a write of board %d failed: %s", boardIndex, result);
+      }
+      int writeCount = Board.decodeCount(reply);
+      if (confirmedCounts.get(writeCount)) {
+        throw new Violation("P1", "board %d confirmed write %d twice", boardIndex, writeCount);
+      }
+      confirmedCounts.set(writeCount);
+      write.confirmedNanos = world.getNowNanos();
+    }
+  }
+}
