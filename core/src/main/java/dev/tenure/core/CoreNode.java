@@ -2,7 +2,8 @@ package dev.tenure.core;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.bucket.BucketClient;
-import dev.tenure.core.bucket.BucketClient.Urgency;
+import dev.tenure.core.bucket.Priority;
+import dev.tenure.core.bucket.RequestLimiter;
 import dev.tenure.core.cluster.BucketGuard;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.ClusterIdentity;
@@ -59,6 +60,8 @@ public final class CoreNode {
             config.cluster().getRenewalIntervalNanos());
     Bucket leaseBucket = guard.guardBucket(ports.leaseBucket(), ports.scheduler());
     Bucket logBucket = guard.guardBucket(ports.logBucket(), ports.scheduler());
+    var limiter = new RequestLimiter(ports.scheduler().getMonotonicNanos());
+    var clients = new BucketClient.Factory(limiter, ports.scheduler(), ports.random());
     context =
         new ClusterContext(
             config.cluster(),
@@ -68,12 +71,12 @@ public final class CoreNode {
             ports.random(),
             ports.events(),
             messengers.addMessenger(ports.scheduler(), ports.transport()),
-            createClient(ports, leaseBucket, 3, Urgency.HEDGED),
-            createClient(ports, leaseBucket, 32, Urgency.HEDGED),
-            createClient(ports, logBucket, 2, Urgency.BACKGROUND),
-            createClient(ports, logBucket, 28, Urgency.HEDGED),
-            createClient(ports, logBucket, 8, Urgency.BACKGROUND),
-            createClient(ports, leaseBucket, 8, Urgency.HEDGED),
+            clients.createProbingClient(leaseBucket, 3),
+            clients.createClient(leaseBucket, Priority.RESERVED, 32),
+            clients.createUnhedgedClient(logBucket, 2),
+            clients.createClient(logBucket, Priority.URGENT, 28),
+            clients.createClient(logBucket, Priority.BACKGROUND, 8),
+            clients.createProbingClient(leaseBucket, 8),
             guard,
             new TimedDisk(ports.scheduler(), ports.indexDisk()),
             new MemoryAccount(memory, ports.scheduler()));
@@ -97,6 +100,7 @@ public final class CoreNode {
             ports.events(),
             memory,
             guard,
+            limiter,
             messengers,
             new LoopBound<>(ports.scheduler(), cluster),
             cluster.getBalancer(),
@@ -214,10 +218,5 @@ public final class CoreNode {
 
   public ClusterContext getContext() {
     return context;
-  }
-
-  private static BucketClient createClient(
-      Ports ports, Bucket bucket, int maxConcurrency, Urgency urgency) {
-    return new BucketClient(bucket, ports.scheduler(), ports.random(), maxConcurrency, urgency);
   }
 }

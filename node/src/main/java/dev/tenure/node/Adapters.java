@@ -1,6 +1,7 @@
 package dev.tenure.node;
 
 import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.bucket.RequestLimiter;
 import dev.tenure.core.model.Address;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.LoopBound;
@@ -48,8 +49,8 @@ record Adapters(
     Ports ports) {
 
   private static final int LEASE_CONNECTION_COUNT = 40;
-  private static final int LOG_CONNECTION_COUNT = 40;
-  private static final int OBJECT_CONNECTION_COUNT = 320;
+  private static final int LOG_CONNECTION_COUNT = 100;
+  private static final int OBJECT_CONNECTION_COUNT = RequestLimiter.MAX_IN_FLIGHT_COUNT;
   private static final int ADMIN_CONNECTION_COUNT = 16;
   private static final int SEED_BYTES = 48;
 

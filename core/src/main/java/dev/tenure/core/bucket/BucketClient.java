@@ -1,5 +1,6 @@
 package dev.tenure.core.bucket;
 
+import dev.tenure.core.bucket.RequestQueue.Ticket;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Bucket.Entry;
 import dev.tenure.core.port.Bucket.Failure;
@@ -8,8 +9,12 @@ import dev.tenure.core.port.Bucket.Page;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.Scheduler;
 import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -19,9 +24,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Repeats bucket operations until they are answered or cancelled, with jittered backoff, a bound on
- * concurrency, and optionally a second attempt beside one that is slow. Writes go through {@link
- * ConditionalWriter}.
+ * Repeats bucket operations until they are answered or cancelled, with jittered backoff, and
+ * optionally a second attempt beside one that is slow. The {@link RequestLimiter} starts each
+ * attempt. Writes go through {@link ConditionalWriter}.
  *
  * <p>Thread: the loop.
  */
@@ -34,15 +39,6 @@ public final class BucketClient {
   /** About the 95th percentile of a small request to S3. */
   private static final long READ_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
 
-  /** From this many failures in a row on, the bucket counts as down. */
-  private static final int OUTAGE_FAILURE_COUNT = 64;
-
-  /**
-   * How long an attempt that failed in an outage keeps its slot. The limiter bounds only the
-   * concurrency, so a bucket that fails at once would otherwise get thousands of retries a second.
-   */
-  private static final long OUTAGE_SLOT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-
   /** The backoffs between this many attempts add up to about a second. */
   private static final int MAX_GET_FAILURE_COUNT = 8;
 
@@ -54,9 +50,22 @@ public final class BucketClient {
     BACKGROUND
   }
 
+  /**
+   * What each attempt of an operation asks of the store.
+   *
+   * @param byteCount the size of a write's body, or the expected size of a read's
+   * @param hedgeNanos the least delay of a second attempt, or {@link #NO_HEDGE}
+   */
+  record Request(String key, boolean isWrite, long byteCount, long hedgeNanos) {
+    /** A deletion waits with the reads, so that it can free space in a full bucket. */
+    static Request createWithoutBody(String key, long hedgeNanos) {
+      return new Request(key, false, 0, hedgeNanos);
+    }
+  }
+
   /** One try at an operation. It calls exactly one method of its {@link AttemptListener}. */
   interface Attempt<T> {
-    void start(Bucket bucket, AttemptListener<T> listener);
+    void start(MeasuredBucket bucket, AttemptListener<T> listener);
   }
 
   interface AttemptListener<T> {
@@ -67,52 +76,163 @@ public final class BucketClient {
 
     /** The bucket works, but the attempt settled nothing. */
     void retry();
+
+    /** Whether the operation has a result or is cancelled. */
+    boolean isDone();
   }
 
-  private final Bucket bucket;
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final RequestLimiter limiter;
-  private final HedgeCredit hedgeCredit = new HedgeCredit();
   private final Urgency urgency;
-  private final int shareCount;
+  private final Map<Priority, BucketClient> clientsByPriority;
+  private final Set<Operation<?>> waitingOperations = new LinkedHashSet<>();
+  private MeasuredBucket bucket;
   private int consecutiveFailureCount;
   private long retryCount;
   private boolean hasRetriedSinceSuccess;
   private @Nullable Failure lastFailure;
   private long lastLogNanos;
 
+  /** Creates a client with a limiter of its own, for work outside a node's core. */
   public BucketClient(
       Bucket bucket,
       Scheduler scheduler,
       RandomGenerator random,
       int maxConcurrency,
       Urgency urgency) {
-    this(bucket, scheduler, random, maxConcurrency, urgency, 1);
+    this(
+        new MeasuredBucket(
+            bucket,
+            new RequestLimiter(scheduler.getMonotonicNanos()),
+            new RequestQueue(Priority.FOREGROUND, scheduler, maxConcurrency, false)),
+        random,
+        urgency,
+        new EnumMap<>(Priority.class));
   }
 
-  /**
-   * Creates one of {@code shareCount} clients that together have the concurrency and the retry rate
-   * of one.
-   */
-  public BucketClient(
-      Bucket bucket,
-      Scheduler scheduler,
+  private BucketClient(
+      MeasuredBucket bucket,
       RandomGenerator random,
-      int maxConcurrency,
       Urgency urgency,
-      int shareCount) {
-    this.shareCount = shareCount;
+      Map<Priority, BucketClient> clientsByPriority) {
     this.bucket = bucket;
-    this.scheduler = scheduler;
+    this.limiter = bucket.limiter();
+    this.scheduler = bucket.queue().loop;
     this.random = random;
-    this.limiter = new RequestLimiter(scheduler, maxConcurrency / shareCount);
     this.urgency = urgency;
+    this.clientsByPriority = clientsByPriority;
+    clientsByPriority.putIfAbsent(bucket.queue().priority, this);
     this.lastLogNanos = scheduler.getMonotonicNanos() - LOG_INTERVAL_NANOS;
   }
 
+  /** Creates the clients of one loop that share a node's limiter. */
+  public record Factory(RequestLimiter limiter, Scheduler scheduler, RandomGenerator random) {
+    public BucketClient createClient(Bucket bucket, Priority priority, int maxConcurrency) {
+      return createClient(
+          bucket,
+          new RequestQueue(priority, scheduler, maxConcurrency, false),
+          getUrgency(priority));
+    }
+
+    /** Creates a reserved client that sends no second attempt. */
+    public BucketClient createUnhedgedClient(Bucket bucket, int maxConcurrency) {
+      return createClient(
+          bucket,
+          new RequestQueue(Priority.RESERVED, scheduler, maxConcurrency, false),
+          Urgency.BACKGROUND);
+    }
+
+    /** Creates a reserved client for the few requests that show whether the bucket works. */
+    public BucketClient createProbingClient(Bucket bucket, int maxConcurrency) {
+      return createClient(
+          bucket,
+          new RequestQueue(Priority.RESERVED, scheduler, maxConcurrency, true),
+          Urgency.HEDGED);
+    }
+
+    private BucketClient createClient(Bucket bucket, RequestQueue queue, Urgency urgency) {
+      return new BucketClient(
+          new MeasuredBucket(bucket, limiter, queue),
+          random,
+          urgency,
+          new EnumMap<>(Priority.class));
+    }
+
+    private static Urgency getUrgency(Priority priority) {
+      return priority == Priority.BACKGROUND ? Urgency.BACKGROUND : Urgency.HEDGED;
+    }
+  }
+
+  /** Returns the client of the same bucket and loop whose requests have {@code priority}. */
+  public BucketClient withPriority(Priority priority) {
+    BucketClient existing = clientsByPriority.get(priority);
+    if (existing != null) {
+      return existing;
+    }
+    var queue = new RequestQueue(priority, scheduler, bucket.queue().maxConcurrency, false);
+    return new BucketClient(
+        new MeasuredBucket(bucket.target(), limiter, queue),
+        random,
+        Factory.getUrgency(priority),
+        clientsByPriority);
+  }
+
+  /** A client for one task whose priority may change while its requests wait. It is cheap. */
+  public static final class Task {
+    private final BucketClient client;
+
+    public Task(BucketClient parent) {
+      client =
+          new BucketClient(parent.bucket, parent.random, parent.urgency, parent.clientsByPriority);
+    }
+
+    public BucketClient getClient() {
+      return client;
+    }
+
+    /** Applies to the waiting requests too, which then follow the others of {@code priority}. */
+    public void setPriority(Priority priority) {
+      MeasuredBucket target = client.withPriority(priority).bucket;
+      if (!target.queue().equals(client.bucket.queue())) {
+        client.bucket = target;
+        List.copyOf(client.waitingOperations).forEach(Operation::resubmitAttempt);
+      }
+    }
+  }
+
+  /** Describes the reads of the whole node. */
+  public BucketProgress getReadProgress() {
+    return limiter.getProgress(false);
+  }
+
+  /** Describes the writes of the whole node. */
+  public BucketProgress getWriteProgress() {
+    return limiter.getProgress(true);
+  }
+
+  /** Whether any of the node's foreground requests waits, or the store has a queue or an outage. */
+  public boolean isCongested() {
+    return limiter.isCongested(scheduler.getMonotonicNanos());
+  }
+
+  /** Returns the node's lowest recent latency of a write, or 0 before the first. */
+  public long getBaseWriteNanos() {
+    return limiter.getBaseNanos(true);
+  }
+
+  /** While writes are about to wait for the node's background work, that work does not yield. */
+  public void setBackgroundOverdue(boolean isOverdue) {
+    limiter.setBackgroundOverdue(isOverdue);
+  }
+
   public Cancellable get(String key, Consumer<Optional<Found>> callback) {
-    return run(key, READ_HEDGE_NANOS, createGet(key), callback);
+    return get(key, 0, callback);
+  }
+
+  /** Reads a body that may be large. {@code expectedBytes} is what the limiter counts for it. */
+  public Cancellable get(String key, long expectedBytes, Consumer<Optional<Found>> callback) {
+    return run(new Request(key, false, expectedBytes, READ_HEDGE_NANOS), createGet(key), callback);
   }
 
   /** Like {@link #get}, but passes on only the size of a body of over {@code maxBytes}. */
@@ -133,17 +253,23 @@ public final class BucketClient {
                     case Failure failure -> listener.fail(failure);
                   }
                 });
-    run(key, READ_HEDGE_NANOS, attempt, Runnable::run);
+    run(Request.createWithoutBody(key, READ_HEDGE_NANOS), attempt, Runnable::run);
   }
 
   /** Like {@link #get}, for a body of which only one copy has memory. */
-  public void getWithoutHedge(String key, Consumer<Optional<Found>> callback) {
-    run(key, NO_HEDGE, createGet(key), callback);
+  public void getWithoutHedge(String key, long expectedBytes, Consumer<Optional<Found>> callback) {
+    run(new Request(key, false, expectedBytes, NO_HEDGE), createGet(key), callback);
   }
 
   /** Like {@link #get}, but reports the last of {@link #MAX_GET_FAILURE_COUNT} failures. */
-  public void tryGet(String key, Consumer<Optional<Found>> onAnswer, Consumer<Failure> onFailure) {
-    var operation = new Operation<>(key, READ_HEDGE_NANOS, createGet(key), onAnswer);
+  public void tryGet(
+      String key,
+      long expectedBytes,
+      Consumer<Optional<Found>> onAnswer,
+      Consumer<Failure> onFailure) {
+    var operation =
+        new Operation<>(
+            new Request(key, false, expectedBytes, READ_HEDGE_NANOS), createGet(key), onAnswer);
     operation.onExhausted = onFailure;
     operation.submitAttempt();
   }
@@ -169,8 +295,7 @@ public final class BucketClient {
   public Cancellable listPage(
       String prefix, String startAfter, long hedgeNanos, Consumer<Page> callback) {
     return run(
-        prefix,
-        hedgeNanos,
+        Request.createWithoutBody(prefix, hedgeNanos),
         (target, listener) ->
             target.list(
                 prefix,
@@ -198,16 +323,14 @@ public final class BucketClient {
   /** Starts a second attempt if the first takes {@code hedgeNanos}. Either may land late. */
   public Cancellable delete(String key, long hedgeNanos, Runnable onDeleted) {
     return this.<Bucket.Deleted>run(
-        key,
-        hedgeNanos,
+        Request.createWithoutBody(key, hedgeNanos),
         (target, listener) -> target.delete(key, result -> completeDelete(result, listener)),
         _ -> onDeleted.run());
   }
 
   public void deleteEarlierVersions(String key, Consumer<Bucket.Deleted> callback) {
     run(
-        key,
-        NO_HEDGE,
+        Request.createWithoutBody(key, NO_HEDGE),
         (target, listener) ->
             target.deleteEarlierVersions(key, result -> completeDelete(result, listener)),
         callback);
@@ -230,6 +353,13 @@ public final class BucketClient {
     return consecutiveFailureCount;
   }
 
+  /** Whether this client's latest attempt has failed, or the node has an outage. */
+  public boolean hasFailures() {
+    return consecutiveFailureCount > 0
+        || getReadProgress().isOutage()
+        || getWriteProgress().isOutage();
+  }
+
   /** Returns the total number of attempts that have failed or settled nothing. */
   public long getRetryCount() {
     return retryCount;
@@ -244,13 +374,13 @@ public final class BucketClient {
     return lastFailure;
   }
 
-  /** Returns the number of attempts that wait for the concurrency bound. */
+  /** Returns the number of this client's attempts that wait in the limiter. */
   public int getWaitingCount() {
-    return limiter.getWaitingCount();
+    return limiter.getWaitingCount(bucket.queue());
   }
 
-  <T> Cancellable run(String key, long hedgeNanos, Attempt<T> attempt, Consumer<T> callback) {
-    var operation = new Operation<>(key, hedgeNanos, attempt, callback);
+  <T> Cancellable run(Request request, Attempt<T> attempt, Consumer<T> callback) {
+    var operation = new Operation<>(request, attempt, callback);
     operation.submitAttempt();
     return operation;
   }
@@ -288,122 +418,42 @@ public final class BucketClient {
   }
 
   /** Has at most two attempts in flight, and one timer: for the hedge or for the backoff. */
-  private final class Operation<T> implements Cancellable, AttemptListener<T> {
-    private final String key;
-    private final long hedgeNanos;
+  private final class Operation<T> implements Cancellable {
+    private final Request request;
     private final Attempt<T> attempt;
     private final Consumer<T> callback;
     private Cancellable timer = Cancellable.NONE;
+    private @Nullable Ticket waitingTicket;
     private int inFlightCount;
     private long backoffNanos = MIN_BACKOFF_NANOS;
     private @Nullable Consumer<Failure> onExhausted;
     private int failureCount;
     private boolean done;
 
-    Operation(String key, long hedgeNanos, Attempt<T> attempt, Consumer<T> callback) {
-      this.key = key;
-      this.hedgeNanos = urgency == Urgency.HEDGED ? hedgeNanos : NO_HEDGE;
+    Operation(Request request, Attempt<T> attempt, Consumer<T> callback) {
+      this.request = request;
       this.attempt = attempt;
       this.callback = callback;
-      hedgeCredit.recordOperation();
     }
 
     void submitAttempt() {
-      submitAttempt(this);
+      if (waitingTicket == null) {
+        waitingTicket = new AttemptRun().ticket;
+        waitingOperations.add(this);
+        limiter.submit(waitingTicket);
+      }
     }
 
-    private void submitAttempt(AttemptListener<T> listener) {
-      inFlightCount++;
-      limiter.acquire(() -> startAttempt(listener));
-    }
-
-    private void startAttempt(AttemptListener<T> listener) {
-      if (done) {
-        limiter.release();
-        return;
+    void resubmitAttempt() {
+      if (waitingTicket != null && limiter.cancel(waitingTicket)) {
+        waitingTicket = null;
+        submitAttempt();
       }
-      if (hedgeNanos != NO_HEDGE && inFlightCount == 1) {
-        timer = scheduler.schedule(hedgeNanos, this::submitHedge);
-      }
-      attempt.start(bucket, listener);
     }
 
     private void submitHedge() {
-      if (limiter.hasRoom() && hedgeCredit.tryStartHedge()) {
-        submitAttempt(new HedgeListener());
-      }
-    }
-
-    private final class HedgeListener implements AttemptListener<T> {
-      @Override
-      public void succeed(T result) {
-        if (!done) {
-          hedgeCredit.refundHedge();
-        }
-        Operation.this.succeed(result);
-      }
-
-      @Override
-      public void fail(Failure failure) {
-        Operation.this.fail(failure);
-      }
-
-      @Override
-      public void retry() {
-        Operation.this.retry();
-      }
-    }
-
-    @Override
-    public void succeed(T result) {
-      consecutiveFailureCount = 0;
-      hasRetriedSinceSuccess = false;
-      limiter.recordSuccess();
-      limiter.release();
-      if (!done) {
-        cancel();
-        callback.accept(result);
-      }
-    }
-
-    @Override
-    public void fail(Failure failure) {
-      consecutiveFailureCount++;
-      lastFailure = failure;
-      limiter.recordFailure();
-      long nowNanos = scheduler.getMonotonicNanos();
-      if (consecutiveFailureCount >= 3 && nowNanos - lastLogNanos >= LOG_INTERVAL_NANOS) {
-        lastLogNanos = nowNanos;
-        LOGGER.warn(
-            "bucket requests fail and are retried: key={}, status={}, reason={}",
-            key,
-            failure.status(),
-            failure.reason());
-      }
-      retry();
-      if (onExhausted != null && !done && ++failureCount >= MAX_GET_FAILURE_COUNT) {
-        cancel();
-        onExhausted.accept(failure);
-      }
-    }
-
-    @Override
-    public void retry() {
-      hasRetriedSinceSuccess = true;
-      retryCount++;
-      inFlightCount--;
-      if (consecutiveFailureCount >= OUTAGE_FAILURE_COUNT / shareCount) {
-        scheduler.schedule(OUTAGE_SLOT_NANOS * shareCount, limiter::release);
-      } else {
-        limiter.release();
-      }
-      // A hedged operation does not wait for its other attempt, which may hang until its timeout.
-      if (!done) {
-        timer.cancel();
-        timer =
-            scheduler.schedule(
-                random.nextLong(backoffNanos / 2, backoffNanos), this::submitAttempt);
-        backoffNanos = Math.min(MAX_BACKOFF_NANOS, backoffNanos * 2);
+      if (limiter.mayHedge(bucket.queue(), request.isWrite(), scheduler.getMonotonicNanos())) {
+        submitAttempt();
       }
     }
 
@@ -411,6 +461,88 @@ public final class BucketClient {
     public void cancel() {
       done = true;
       timer.cancel();
+      if (waitingTicket != null) {
+        limiter.cancel(waitingTicket);
+        waitingOperations.remove(this);
+      }
+    }
+
+    private final class AttemptRun implements AttemptListener<T> {
+      final Ticket ticket =
+          new Ticket(bucket.queue(), request.isWrite(), request.byteCount(), this::start);
+
+      private void start() {
+        waitingTicket = null;
+        waitingOperations.remove(Operation.this);
+        if (done) {
+          limiter.release(ticket);
+          return;
+        }
+        timer.cancel();
+        if (++inFlightCount == 1 && urgency == Urgency.HEDGED && request.hedgeNanos() != NO_HEDGE) {
+          // A distant store would otherwise get every request twice.
+          long delayNanos =
+              Math.max(request.hedgeNanos(), 2 * limiter.getBaseNanos(request.isWrite()));
+          timer = scheduler.schedule(delayNanos, Operation.this::submitHedge);
+        }
+        attempt.start(bucket, this);
+      }
+
+      @Override
+      public boolean isDone() {
+        return done;
+      }
+
+      @Override
+      public void succeed(T result) {
+        consecutiveFailureCount = 0;
+        hasRetriedSinceSuccess = false;
+        limiter.release(ticket);
+        if (!done) {
+          cancel();
+          callback.accept(result);
+        }
+      }
+
+      @Override
+      public void fail(Failure failure) {
+        consecutiveFailureCount++;
+        lastFailure = failure;
+        // The repeats for a key that always fails say nothing about the store's load.
+        if (++failureCount == 1 && (failure.isThrottled() || failure.status() == 0)) {
+          limiter.recordThrottled();
+        }
+        long nowNanos = scheduler.getMonotonicNanos();
+        if (consecutiveFailureCount >= 3 && nowNanos - lastLogNanos >= LOG_INTERVAL_NANOS) {
+          lastLogNanos = nowNanos;
+          LOGGER.warn(
+              "bucket requests fail and are retried: key={}, status={}, reason={}",
+              request.key(),
+              failure.status(),
+              failure.reason());
+        }
+        retry();
+        if (onExhausted != null && !done && failureCount >= MAX_GET_FAILURE_COUNT) {
+          cancel();
+          onExhausted.accept(failure);
+        }
+      }
+
+      @Override
+      public void retry() {
+        inFlightCount--;
+        limiter.release(ticket);
+        // A hedged operation does not wait for its other attempt, which may hang until its timeout.
+        if (!done) {
+          hasRetriedSinceSuccess = true;
+          retryCount++;
+          timer.cancel();
+          timer =
+              scheduler.schedule(
+                  random.nextLong(backoffNanos / 2, backoffNanos), Operation.this::submitAttempt);
+          backoffNanos = Math.min(MAX_BACKOFF_NANOS, backoffNanos * 2);
+        }
+      }
     }
   }
 }

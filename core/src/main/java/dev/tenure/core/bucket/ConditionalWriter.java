@@ -1,6 +1,7 @@
 package dev.tenure.core.bucket;
 
 import dev.tenure.core.bucket.BucketClient.AttemptListener;
+import dev.tenure.core.bucket.BucketClient.Request;
 import dev.tenure.core.model.Pending;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Bucket.Failure;
@@ -125,8 +126,7 @@ public final class ConditionalWriter {
    */
   public void probeWrite(String key, Consumer<Boolean> callback) {
     client.<Boolean>run(
-        key,
-        BucketClient.NO_HEDGE,
+        new Request(key, true, 0, BucketClient.NO_HEDGE),
         (bucket, listener) -> attemptProbeWrite(bucket, key, 1, listener),
         callback);
   }
@@ -152,8 +152,7 @@ public final class ConditionalWriter {
    */
   public void createUnlessRejected(String key, byte[] body, Consumer<Boolean> callback) {
     client.<Boolean>run(
-        key,
-        getHedgeNanos(body),
+        createRequest(key, body),
         (bucket, listener) ->
             bucket.putConditionally(
                 key,
@@ -173,8 +172,7 @@ public final class ConditionalWriter {
   public void writeOnce(
       String key, @Nullable String expectedEtag, byte[] body, Consumer<Bucket.PutResult> callback) {
     client.<Bucket.PutResult>run(
-        key,
-        BucketClient.NO_HEDGE,
+        new Request(key, true, body.length, BucketClient.NO_HEDGE),
         (bucket, listener) -> bucket.putConditionally(key, expectedEtag, body, listener::succeed),
         callback);
   }
@@ -182,8 +180,7 @@ public final class ConditionalWriter {
   /** Sends one request, which may fail. */
   public void deleteOnce(String key, Runnable onDone) {
     client.<Boolean>run(
-        key,
-        BucketClient.NO_HEDGE,
+        Request.createWithoutBody(key, BucketClient.NO_HEDGE),
         (bucket, listener) -> bucket.delete(key, _ -> listener.succeed(true)),
         _ -> onDone.run());
   }
@@ -215,11 +212,15 @@ public final class ConditionalWriter {
   }
 
   private Cancellable start(Write write, Consumer<Outcome> callback) {
-    return client.run(write.key, getHedgeNanos(write.body), write, callback);
+    return client.run(createRequest(write.key, write.body), write, callback);
   }
 
-  private long getHedgeNanos(byte[] body) {
-    return body.length <= MAX_HEDGED_BYTES ? hedgeNanos : BucketClient.NO_HEDGE;
+  private Request createRequest(String key, byte[] body) {
+    return new Request(
+        key,
+        true,
+        body.length,
+        body.length <= MAX_HEDGED_BYTES ? hedgeNanos : BucketClient.NO_HEDGE);
   }
 
   private static final class Write implements BucketClient.Attempt<Outcome> {
@@ -244,7 +245,7 @@ public final class ConditionalWriter {
     }
 
     @Override
-    public void start(Bucket bucket, AttemptListener<Outcome> listener) {
+    public void start(MeasuredBucket bucket, AttemptListener<Outcome> listener) {
       bucket.putConditionally(
           key,
           expectedEtag,
@@ -258,16 +259,30 @@ public final class ConditionalWriter {
           });
     }
 
+    /**
+     * A store that throttles gets no further request, since a repeat of an applied write is
+     * rejected, and read back then. The own lease is read anyway, which shows a revocation.
+     */
+    private static boolean isReadBackUseful(MeasuredBucket bucket, Failure putFailure) {
+      return bucket.queue().ignoresOutage || !(putFailure.isThrottled() || bucket.hasReadOutage());
+    }
+
     /** {@code putFailure} is null if the store has rejected the attempt. */
     private void readBack(
-        Bucket bucket, AttemptListener<Outcome> listener, @Nullable Failure putFailure) {
+        MeasuredBucket bucket, AttemptListener<Outcome> listener, @Nullable Failure putFailure) {
       Runnable onUnchanged = putFailure == null ? listener::retry : () -> listener.fail(putFailure);
+      if (listener.isDone() || (putFailure != null && !isReadBackUseful(bucket, putFailure))) {
+        onUnchanged.run();
+        return;
+      }
       bucket.get(
           key,
           result -> {
             switch (result) {
-              case Found found when Arrays.equals(found.body(), body) ->
-                  listener.succeed(new Applied(found.etag()));
+              case Found found when Arrays.equals(found.body(), body) -> {
+                bucket.recordAppliedWrite();
+                listener.succeed(new Applied(found.etag()));
+              }
               case Found found when found.etag().equals(expectedEtag) -> onUnchanged.run();
               case Found found
                   when isIntact(found.body())

@@ -1,73 +1,325 @@
 package dev.tenure.core.bucket;
 
+import dev.tenure.core.bucket.RequestQueue.Ticket;
 import dev.tenure.core.port.Scheduler;
-import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the attempts in flight. The bound shrinks while attempts fail and grows while they
- * succeed, so that a backlog does not flood a bucket that throttles or has just returned.
+ * Decides when each of a node's bucket requests starts. A backlog waits here, in the order of
+ * {@link Priority}, and not in the store, where it would delay every node and time out.
+ *
+ * <p>Invariants: no class starves, and in an outage some request of each direction that has a
+ * waiting one is sent every few seconds, so its end is noticed.
+ *
+ * <p>Thread: any loop. A ticket's methods are called on its queue's loop.
  */
-final class RequestLimiter {
-  private static final int MIN_WINDOW = 4;
-  private static final long DECREASE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+public final class RequestLimiter {
+  /** Without the reserved ones. The connection pools are sized for it. */
+  public static final int MAX_IN_FLIGHT_COUNT = 320;
 
-  private final Scheduler scheduler;
-  private final int maxWindow;
-  private final ArrayDeque<Runnable> waitingAttempts = new ArrayDeque<>();
-  private double window;
+  /** A read costs 1. The weights are a store's ratios of requests, writes and bytes a second. */
+  private static final int WRITE_COST = 3;
+
+  private static final int BYTES_PER_COST = 32 << 10;
+
+  private static final CongestionWindow.Settings FOREGROUND_SETTINGS =
+      new CongestionWindow.Settings(TimeUnit.MILLISECONDS.toNanos(150), 16, 128, 3);
+  private static final CongestionWindow.Settings BACKGROUND_SETTINGS =
+      new CongestionWindow.Settings(TimeUnit.MILLISECONDS.toNanos(40), 1, 32, 1);
+
+  /** After this many urgent requests in a row, another foreground request is next. */
+  private static final int MAX_URGENT_RUN_LENGTH = 7;
+
+  /** A delay that outlasts this many rounds at the minimal window is the store's own latency. */
+  private static final int SLOW_STORE_ROUND_COUNT = 3;
+
+  /** For how long a round's result describes the store. */
+  private static final long ROUND_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final long OUTAGE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** 128 KiB/s for each client. */
+  private static final long OUTAGE_NANOS_PER_BYTE = TimeUnit.SECONDS.toNanos(1) >> 17;
+
+  /** In an outage, a background write is sent only if no other has been for this long. */
+  private static final long OUTAGE_BACKGROUND_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  private final BucketProgress readProgress;
+  private final BucketProgress writeProgress;
+  private final DelayEstimator estimator;
+  private final Set<RequestQueue> waitingQueues = new LinkedHashSet<>();
+  private final CongestionWindow foreground;
+  private final CongestionWindow background;
   private int inFlightCount;
-  private long lastDecreaseNanos;
-  private boolean starting;
+  private int foregroundWaitingCount;
+  private int urgentRunLength;
+  private int slowRoundCount;
+  private long nextNumber = 1;
+  private long lastReadStartNanos;
+  private long lastWriteStartNanos;
+  private long congestedUntilNanos;
+  private boolean hasOutageTimer;
+  private boolean isBackgroundOverdue;
 
-  RequestLimiter(Scheduler scheduler, int maxWindow) {
-    this.scheduler = scheduler;
-    this.maxWindow = maxWindow;
-    this.window = maxWindow;
-    this.lastDecreaseNanos = scheduler.getMonotonicNanos() - DECREASE_INTERVAL_NANOS;
+  public RequestLimiter(long nowNanos) {
+    readProgress = new BucketProgress(nowNanos);
+    writeProgress = new BucketProgress(nowNanos);
+    estimator = new DelayEstimator(nowNanos);
+    foreground = new CongestionWindow(FOREGROUND_SETTINGS, nowNanos);
+    background = new CongestionWindow(BACKGROUND_SETTINGS, nowNanos);
+    lastReadStartNanos = nowNanos;
+    lastWriteStartNanos = nowNanos;
+    congestedUntilNanos = nowNanos;
   }
 
-  /** Runs {@code attempt} when there is room. It must lead to exactly one {@link #release}. */
-  void acquire(Runnable attempt) {
-    waitingAttempts.add(attempt);
-    startWaitingAttempts();
+  BucketProgress getProgress(boolean isWrite) {
+    return isWrite ? writeProgress : readProgress;
   }
 
-  boolean hasRoom() {
-    return waitingAttempts.isEmpty() && inFlightCount < window;
+  synchronized long getBaseNanos(boolean isWrite) {
+    return estimator.getBaseNanos(isWrite);
   }
 
-  void release() {
-    inFlightCount--;
-    startWaitingAttempts();
+  synchronized int getWaitingCount(RequestQueue queue) {
+    return queue.getWaitingCount();
   }
 
-  void recordSuccess() {
-    window = Math.min(maxWindow, window + 0.5);
+  synchronized boolean isCongested(long nowNanos) {
+    return foregroundWaitingCount > 0 || nowNanos - congestedUntilNanos < 0 || hasOutage();
   }
 
-  void recordFailure() {
-    long nowNanos = scheduler.getMonotonicNanos();
-    if (nowNanos - lastDecreaseNanos >= DECREASE_INTERVAL_NANOS) {
-      lastDecreaseNanos = nowNanos;
-      window = Math.max(Math.min(MIN_WINDOW, maxWindow), window * 0.7);
+  synchronized void setBackgroundOverdue(boolean isOverdue) {
+    isBackgroundOverdue = isOverdue;
+  }
+
+  /**
+   * Runs the ticket's {@code onStart} on its loop when it is its turn, possibly within this call.
+   * That must lead to exactly one {@link #release}.
+   */
+  void submit(Ticket ticket) {
+    boolean isStarted;
+    synchronized (this) {
+      ticket.number = nextNumber++;
+      ticket.queue.getTickets(ticket.isWrite).add(ticket);
+      waitingQueues.add(ticket.queue);
+      foregroundWaitingCount += isForeground(ticket) ? 1 : 0;
+      isStarted = startTickets(ticket.queue.loop, ticket);
+    }
+    if (isStarted) {
+      ticket.onStart.run();
     }
   }
 
-  int getWaitingCount() {
-    return waitingAttempts.size();
+  /** Whether a second attempt would start at once, and join no queue in the store. */
+  synchronized boolean mayHedge(RequestQueue queue, boolean isWrite, long nowNanos) {
+    if (queue.getWaitingCount() > 0 || queue.inFlightCount >= queue.maxConcurrency) {
+      return false;
+    }
+    return queue.ignoresOutage
+        || (!getProgress(isWrite).isOutage()
+            && nowNanos - congestedUntilNanos >= 0
+            && (queue.priority == Priority.RESERVED
+                || (foregroundWaitingCount == 0 && foreground.hasRoom(nowNanos))));
   }
 
-  private void startWaitingAttempts() {
-    // A cancelled attempt releases at once; the flag keeps a long run of them off the stack.
-    if (starting) {
-      return;
+  /** Removes a ticket that waits, or returns false for one that has started. */
+  synchronized boolean cancel(Ticket ticket) {
+    if (!ticket.queue.getTickets(ticket.isWrite).remove(ticket)) {
+      return false;
     }
-    starting = true;
-    while (inFlightCount < window && !waitingAttempts.isEmpty()) {
+    foregroundWaitingCount -= isForeground(ticket) ? 1 : 0;
+    if (ticket.queue.getWaitingCount() == 0) {
+      waitingQueues.remove(ticket.queue);
+    }
+    return true;
+  }
+
+  synchronized void release(Ticket ticket) {
+    ticket.queue.inFlightCount--;
+    if (ticket.queue.priority != Priority.RESERVED) {
+      inFlightCount--;
+      getWindow(ticket.queue).removeCost(getCost(ticket.isWrite, ticket.byteCount));
+    }
+    startTickets(ticket.queue.loop, null);
+  }
+
+  /** Records a GET or a PUT that the store has answered, with the size of its body. */
+  synchronized void recordLatency(
+      RequestQueue queue, boolean isWrite, long byteCount, long startNanos) {
+    long nowNanos = queue.loop.getMonotonicNanos();
+    long delayNanos = estimator.recordAnswer(isWrite, byteCount, startNanos, nowNanos);
+    if (queue.priority != Priority.RESERVED) {
+      getWindow(queue).recordAnswer(getCost(isWrite, byteCount), startNanos, delayNanos, nowNanos);
+    }
+    DelayEstimator.Round round = estimator.tryEndRound(nowNanos);
+    if (round != null) {
+      endRound(round, nowNanos);
+    }
+  }
+
+  synchronized void recordSuccess(RequestQueue queue, boolean isWrite) {
+    long nowNanos = queue.loop.getMonotonicNanos();
+    boolean wasOutage = getProgress(isWrite).isOutage();
+    getProgress(isWrite).recordSuccess(nowNanos);
+    if (wasOutage) {
+      estimator.startRound(nowNanos);
+      startTickets(queue.loop, null);
+    }
+  }
+
+  /** Records that the store has throttled an operation's first attempt, or has not answered it. */
+  synchronized void recordThrottled() {
+    if (!hasOutage()) {
+      estimator.recordThrottled();
+    }
+  }
+
+  private void endRound(DelayEstimator.Round round, long nowNanos) {
+    boolean isSlow =
+        foreground.isMinimal() && round.delayNanos() > FOREGROUND_SETTINGS.targetDelayNanos();
+    slowRoundCount = isSlow ? slowRoundCount + 1 : 0;
+    if (slowRoundCount == SLOW_STORE_ROUND_COUNT) {
+      estimator.resetBaseLatencies();
+    }
+    foreground.endRound(round, nowNanos);
+    background.endRound(
+        isBackgroundOverdue
+            ? round.withDelayNanos(
+                round.delayNanos()
+                    * BACKGROUND_SETTINGS.targetDelayNanos()
+                    / FOREGROUND_SETTINGS.targetDelayNanos())
+            : round,
+        nowNanos);
+    boolean isCongested =
+        round.delayNanos() > BACKGROUND_SETTINGS.targetDelayNanos() || round.throttledShare() > 0;
+    congestedUntilNanos = nowNanos + (isCongested ? ROUND_LIFETIME_NANOS : 0);
+  }
+
+  /** Returns whether {@code submitted} is among the started tickets. The caller runs that one. */
+  private boolean startTickets(Scheduler loop, @Nullable Ticket submitted) {
+    long nowNanos = loop.getMonotonicNanos();
+    boolean isSubmittedStarted = false;
+    for (Ticket ticket = selectTicket(nowNanos); ticket != null; ticket = selectTicket(nowNanos)) {
+      recordStart(ticket, nowNanos);
+      if (ticket.equals(submitted)) {
+        isSubmittedStarted = true;
+      } else {
+        ticket.queue.loop.execute(ticket.onStart);
+      }
+    }
+    if (hasOutage() && !waitingQueues.isEmpty() && !hasOutageTimer) {
+      hasOutageTimer = true;
+      loop.schedule(OUTAGE_INTERVAL_NANOS / 4, () -> handleOutageTimer(loop));
+    }
+    return isSubmittedStarted;
+  }
+
+  private synchronized void handleOutageTimer(Scheduler loop) {
+    hasOutageTimer = false;
+    startTickets(loop, null);
+  }
+
+  private @Nullable Ticket selectTicket(long nowNanos) {
+    Ticket selected = null;
+    for (RequestQueue queue : waitingQueues) {
+      Ticket ticket = findStartableTicket(queue, nowNanos);
+      if (ticket != null && (selected == null || precedes(queue, selected.queue))) {
+        selected = ticket;
+      }
+    }
+    return selected;
+  }
+
+  /** In an outage the queues take turns, because it may concern only the keys of some. */
+  private boolean precedes(RequestQueue first, RequestQueue second) {
+    int order = hasOutage() ? 0 : Integer.compare(getRank(first), getRank(second));
+    return order == 0 ? first.lastStartNumber < second.lastStartNumber : order < 0;
+  }
+
+  private int getRank(RequestQueue queue) {
+    boolean isDemoted =
+        queue.priority == Priority.URGENT && urgentRunLength >= MAX_URGENT_RUN_LENGTH;
+    return 2 * queue.priority.ordinal() + (isDemoted ? 3 : 0);
+  }
+
+  private @Nullable Ticket findStartableTicket(RequestQueue queue, long nowNanos) {
+    if (queue.inFlightCount >= queue.maxConcurrency || !hasRoom(queue, nowNanos)) {
+      return null;
+    }
+    Ticket read = findFirstUnlessHeld(queue, false, nowNanos);
+    Ticket write = findFirstUnlessHeld(queue, true, nowNanos);
+    return read == null || (write != null && write.number < read.number) ? write : read;
+  }
+
+  private boolean hasRoom(RequestQueue queue, long nowNanos) {
+    return switch (queue.priority) {
+      case RESERVED -> true;
+      case URGENT, FOREGROUND ->
+          inFlightCount < MAX_IN_FLIGHT_COUNT && foreground.hasRoom(nowNanos);
+      case BACKGROUND ->
+          background.isEmpty()
+              || (inFlightCount < MAX_IN_FLIGHT_COUNT
+                  && (foregroundWaitingCount == 0 || isBackgroundOverdue)
+                  && background.hasRoom(nowNanos));
+    };
+  }
+
+  private @Nullable Ticket findFirstUnlessHeld(RequestQueue queue, boolean isWrite, long nowNanos) {
+    if (queue.getTickets(isWrite).isEmpty()) {
+      return null;
+    }
+    if (getProgress(isWrite).isOutage() && !queue.ignoresOutage) {
+      long intervalNanos =
+          isWrite && queue.priority == Priority.BACKGROUND
+              ? OUTAGE_BACKGROUND_NANOS
+              : OUTAGE_INTERVAL_NANOS;
+      if (nowNanos - (isWrite ? lastWriteStartNanos : lastReadStartNanos) < intervalNanos
+          || (isWrite && nowNanos - queue.nextOutageWriteNanos < 0)) {
+        return null;
+      }
+    }
+    return queue.getTickets(isWrite).getFirst();
+  }
+
+  private void recordStart(Ticket ticket, long nowNanos) {
+    RequestQueue queue = ticket.queue;
+    cancel(ticket);
+    queue.inFlightCount++;
+    queue.lastStartNumber = nextNumber++;
+    if (ticket.isWrite) {
+      lastWriteStartNanos = nowNanos;
+      queue.nextOutageWriteNanos = nowNanos + ticket.byteCount * OUTAGE_NANOS_PER_BYTE;
+    } else {
+      lastReadStartNanos = nowNanos;
+    }
+    if (isForeground(ticket)) {
+      urgentRunLength =
+          queue.priority == Priority.URGENT
+              ? Math.min(urgentRunLength + 1, MAX_URGENT_RUN_LENGTH)
+              : 0;
+    }
+    if (queue.priority != Priority.RESERVED) {
       inFlightCount++;
-      waitingAttempts.remove().run();
+      getWindow(queue).addCost(getCost(ticket.isWrite, ticket.byteCount), nowNanos);
     }
-    starting = false;
+  }
+
+  private boolean hasOutage() {
+    return readProgress.isOutage() || writeProgress.isOutage();
+  }
+
+  private CongestionWindow getWindow(RequestQueue queue) {
+    return queue.priority == Priority.BACKGROUND ? background : foreground;
+  }
+
+  private static boolean isForeground(Ticket ticket) {
+    return ticket.queue.priority == Priority.URGENT || ticket.queue.priority == Priority.FOREGROUND;
+  }
+
+  private static int getCost(boolean isWrite, long byteCount) {
+    return (isWrite ? WRITE_COST : 1) + (int) (byteCount / BYTES_PER_COST);
   }
 }

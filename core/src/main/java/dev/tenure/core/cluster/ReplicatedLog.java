@@ -38,7 +38,7 @@ public interface ReplicatedLog {
   /** Whether the lease has expired or ended. No handler starts and no output leaves then (R3). */
   boolean isPaused();
 
-  /** Whether this node's lease writes or uploads have been getting no success for seconds. */
+  /** Whether writes have an outage, or this node's lease or segment keeps failing. */
   boolean isBucketFailing();
 
   /** Whether new writes may start. If not, they wait in bounded queues or are refused. */

@@ -78,6 +78,11 @@ public interface Bucket {
    */
   record Failure(int status, String reason)
       implements GetResult, PutResult, ListResult, DeleteResult {
+    /** Whether the store has refused the request for its load. */
+    public boolean isThrottled() {
+      return status == 503 || status == 429;
+    }
+
     /** Whether the store has answered that the bucket does not exist. */
     public boolean isBucketMissing() {
       return status == 404 && reason.startsWith("NoSuchBucket");

@@ -1,5 +1,6 @@
 package dev.tenure.core.shard;
 
+import dev.tenure.core.bucket.RequestLimiter;
 import dev.tenure.core.cluster.BucketGuard;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.ClusterServices;
@@ -27,6 +28,7 @@ public record NodeServices(
     EventRecorder events,
     MemoryBudget memory,
     BucketGuard bucketGuard,
+    RequestLimiter bucketLimiter,
     LocalMessengers messengers,
     LoopBound<ClusterServices> cluster,
     LoadBalancer balancer,

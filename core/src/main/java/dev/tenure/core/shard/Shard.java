@@ -2,7 +2,8 @@ package dev.tenure.core.shard;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.bucket.BucketClient;
-import dev.tenure.core.bucket.BucketClient.Urgency;
+import dev.tenure.core.bucket.Priority;
+import dev.tenure.core.bucket.RequestLimiter;
 import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.cluster.placement.Placement;
 import dev.tenure.core.cluster.placement.SocketCensus;
@@ -11,6 +12,7 @@ import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.object.actor.Actor;
 import dev.tenure.core.object.actor.ActorHost;
 import dev.tenure.core.object.host.ObjectHost;
+import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.port.ShardPorts;
 import dev.tenure.core.session.SessionContext;
@@ -29,9 +31,7 @@ import java.util.function.Consumer;
  * <p>Thread: the shard, after the constructor.
  */
 public final class Shard {
-  /** Bucket requests in flight on all shards together. */
-  private static final int URGENT_REQUEST_COUNT = 256;
-
+  /** Background requests in flight on all shards together. */
   private static final int BACKGROUND_REQUEST_COUNT = 64;
 
   /** The status of each layer of one shard, or the sum over several. */
@@ -56,6 +56,8 @@ public final class Shard {
     int shardCount = node.localPeer().getShardCount();
     shards = node.shards();
     cluster = new ShardCluster(node.localPeer(), scheduler, node.cluster());
+    Bucket bucket = node.bucketGuard().guardBucket(ports.objectBucket(), scheduler);
+    var clients = new BucketClient.Factory(node.bucketLimiter(), scheduler, ports.random());
     context =
         new NodeContext(
             node.identity(),
@@ -66,8 +68,9 @@ public final class Shard {
             node.events(),
             node.messengers().addMessenger(scheduler, ports.transport()),
             cluster,
-            createClient(node, ports, URGENT_REQUEST_COUNT, Urgency.HEDGED, shardCount),
-            createClient(node, ports, BACKGROUND_REQUEST_COUNT, Urgency.BACKGROUND, shardCount),
+            clients.createClient(bucket, Priority.FOREGROUND, RequestLimiter.MAX_IN_FLIGHT_COUNT),
+            clients.createClient(
+                bucket, Priority.BACKGROUND, Math.ceilDiv(BACKGROUND_REQUEST_COUNT, shardCount)),
             ports.imageDisk(),
             new MemoryAccount(node.memory(), scheduler));
     var stage = new OutputStage(scheduler);
@@ -148,16 +151,5 @@ public final class Shard {
             context.scheduler(),
             (shard, reply) -> shard.router.callObject(objectId, call, reply),
             callback);
-  }
-
-  private static BucketClient createClient(
-      NodeServices node, ShardPorts ports, int maxConcurrency, Urgency urgency, int shardCount) {
-    return new BucketClient(
-        node.bucketGuard().guardBucket(ports.objectBucket(), ports.scheduler()),
-        ports.scheduler(),
-        ports.random(),
-        maxConcurrency,
-        urgency,
-        shardCount);
   }
 }

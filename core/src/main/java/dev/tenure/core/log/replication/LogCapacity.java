@@ -38,7 +38,7 @@ final class LogCapacity {
    */
   void updateLimits(
       long newFollowerBytes,
-      boolean isBucketFailing,
+      boolean isBucketStalled,
       boolean newHasDiskSpace,
       boolean isLatestFormat) {
     maxLogBytes = newHasDiskSpace && isLatestFormat ? config.maxLogBytes() : config.heapLogBytes();
@@ -46,7 +46,7 @@ final class LogCapacity {
     hasDiskSpace = newHasDiskSpace;
     long doubledBytes = 2 * getExcessBytes();
     backlogAllowanceBytes =
-        isBucketFailing ? doubledBytes : Math.min(backlogAllowanceBytes, doubledBytes);
+        isBucketStalled ? doubledBytes : Math.min(backlogAllowanceBytes, doubledBytes);
   }
 
   /** A follower cannot discard what the lease does not list as uploaded. */

@@ -1,5 +1,6 @@
 package dev.tenure.core.log.replication;
 
+import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.lease.LeaseDirectory;
@@ -42,6 +43,9 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
   private static final long MIN_THIRD_DISK_TIMEOUT_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
 
   private static final long MAX_THIRD_DISK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /** A slow store times out an attempt and its hedge, until the timeout has adapted. */
+  private static final int MIN_FAILURE_COUNT = 3;
 
   public interface Listener {
     void handleLeaseCreated();
@@ -259,13 +263,17 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
     }
     previousTickEnd = entries.getEndOffset();
     previousTickBarrier = startedBarrier;
-    isBucketFailing = lease.isWriteSlowerThan(10 * ClusterContext.TICK_NANOS) || isUploadStalled();
+    boolean isLeaseSlow = lease.isWriteSlowerThan(10 * ClusterContext.TICK_NANOS);
+    isBucketFailing =
+        context.segmentBucket().getWriteProgress().isOutage()
+            || (isLeaseSlow && isFailing(context.ownLeaseBucket()))
+            || (isUploadStalled() && isFailing(context.segmentBucket()));
     capacity.updateLimits(
         ensemble.getRemotes().stream()
             .mapToLong(RemoteReplica::getMemoryBytes)
             .min()
             .orElse(Long.MAX_VALUE),
-        isBucketFailing,
+        isLeaseSlow || isUploadStalled() || isBucketFailing,
         copies.getSpareDiskBytes() > 0,
         context.enabledFormat().isLatest());
     tickAppendedBytes = uploader.getAppendedBytes();
@@ -313,6 +321,10 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
   /** Returns the state at the last tick, so that a commit reads no clock for it. */
   public boolean isBucketFailing() {
     return isBucketFailing;
+  }
+
+  private static boolean isFailing(BucketClient client) {
+    return client.getConsecutiveFailureCount() >= MIN_FAILURE_COUNT;
   }
 
   private boolean isUploadStalled() {

@@ -203,6 +203,6 @@ final class Maintenance<R extends ResidentObject> {
       lastOutageNanos = nowNanos;
     }
     return nowNanos - lastOutageNanos >= host.config().idleTimeout().toNanos()
-        && host.node().backgroundBucket().getConsecutiveFailureCount() == 0;
+        && !host.node().backgroundBucket().hasFailures();
   }
 }

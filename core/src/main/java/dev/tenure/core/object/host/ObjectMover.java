@@ -199,7 +199,7 @@ final class ObjectMover<R extends ResidentObject> {
   private boolean mayMove() {
     return host.scheduler().getMonotonicNanos() - earliestMoveNanos >= 0
         && !ownership.getLog().isPaused()
-        && host.node().objectBucket().getConsecutiveFailureCount() == 0;
+        && !host.node().objectBucket().hasFailures();
   }
 
   /**

@@ -4,6 +4,7 @@ import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.bucket.ConditionalWriter.Applied;
 import dev.tenure.core.bucket.ConditionalWriter.Superseded;
+import dev.tenure.core.bucket.Priority;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
@@ -110,6 +111,14 @@ public final class HistoryStore {
     return new HistoryStore(bucket, scheduler, random, events, memory, limit, headMemory);
   }
 
+  public HistoryStore withPriority(Priority priority) {
+    return withBucket(bucket.withPriority(priority));
+  }
+
+  public HistoryStore withBucket(BucketClient other) {
+    return new HistoryStore(other, scheduler, random, events, memory, loadLimit, headMemory);
+  }
+
   public HistoryStore withHeadMemory(HeadMemory other) {
     return new HistoryStore(bucket, scheduler, random, events, memory, loadLimit, other);
   }
@@ -131,15 +140,18 @@ public final class HistoryStore {
             found.ifPresentOrElse(
                 stored -> compute(() -> decoder.apply(stored), onDecoded),
                 () -> onDecoded.accept(new Success<>(ifAbsent)));
-    Consumer<Runnable> readLargeHead =
-        release ->
-            bucket.getWithoutHedge(
-                key, found -> decode.accept(found, callback.andThen(_ -> release.run())));
     bucket.getBounded(
         key,
         HeadMemory.getUnreservedBytes(memory.getBudget()),
         found -> decode.accept(found, callback),
-        size -> headMemory.reserveHead(HeadMemory.STORED_SIZE_FACTOR * size, readLargeHead));
+        size ->
+            headMemory.reserveHead(
+                HeadMemory.STORED_SIZE_FACTOR * size,
+                release ->
+                    bucket.getWithoutHedge(
+                        key,
+                        size,
+                        found -> decode.accept(found, callback.andThen(_ -> release.run())))));
   }
 
   /**
@@ -252,7 +264,7 @@ public final class HistoryStore {
     return bucket;
   }
 
-  /** Whether a new request would wait for the client's concurrency bound. */
+  /** Whether a new request would wait in the limiter. */
   public boolean isBacklogged() {
     return bucket.getWaitingCount() > 0;
   }
@@ -269,6 +281,7 @@ public final class HistoryStore {
       ObjectKey objectKey, IndexEntry entry, Consumer<HistoryResult<RecordRun>> callback) {
     readBlob(
         HistoryKeys.getEntryKey(objectKey, entry),
+        entry.byteCount(),
         stored -> BlobCodec.decodeChunk(objectKey, entry, stored),
         callback);
   }
@@ -290,6 +303,7 @@ public final class HistoryStore {
       Consumer<HistoryResult<Runnable>> callback) {
     readBlob(
         HistoryKeys.getPartKey(objectKey, snapshot.id(), partIndex),
+        snapshot.layerBytes() / Math.max(1, snapshot.partCount()),
         stored -> BlobCodec.decodePart(objectKey, snapshot, partIndex, stored, decoder),
         callback);
   }
@@ -343,6 +357,14 @@ public final class HistoryStore {
   }
 
   <T> void readBlob(String key, Function<byte[], T> decoder, Consumer<HistoryResult<T>> callback) {
+    readBlob(key, 0, decoder, callback);
+  }
+
+  private <T> void readBlob(
+      String key,
+      long expectedBytes,
+      Function<byte[], T> decoder,
+      Consumer<HistoryResult<T>> callback) {
     Consumer<Optional<Found>> onAnswer =
         found -> {
           if (found.isPresent()) {
@@ -353,7 +375,7 @@ public final class HistoryStore {
         };
     Consumer<Runnable> probe = loadLimit.bucketProbe();
     if (probe == null) {
-      bucket.get(key, onAnswer);
+      bucket.get(key, expectedBytes, onAnswer);
       return;
     }
     Consumer<Bucket.Failure> onUnreadable =
@@ -365,7 +387,10 @@ public final class HistoryStore {
                         .formatted(key, failure.status(), failure.reason())));
     // The probe waits out an outage of the whole bucket.
     bucket.tryGet(
-        key, onAnswer, _ -> probe.accept(() -> bucket.tryGet(key, onAnswer, onUnreadable)));
+        key,
+        expectedBytes,
+        onAnswer,
+        _ -> probe.accept(() -> bucket.tryGet(key, expectedBytes, onAnswer, onUnreadable)));
   }
 
   private static StoredHead decodeHead(ObjectKey objectKey, Found found) {

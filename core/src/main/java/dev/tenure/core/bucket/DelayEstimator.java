@@ -1,0 +1,120 @@
+package dev.tenure.core.bucket;
+
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures the store's queueing delay in rounds. A request's delay is its latency above what the
+ * lowest recent latency predicts for its size, so a distant store has none. A round's delay is the
+ * lowest of its requests', as in CoDel, so single slow requests do not count.
+ *
+ * <p>Thread: any, under the limiter's lock.
+ */
+final class DelayEstimator {
+  private static final long MIN_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int MIN_ROUND_ANSWER_COUNT = 4;
+
+  /** Fewer throttled requests are background noise, or concern single keys. */
+  private static final double MIN_THROTTLED_SHARE = 0.1;
+
+  /** A base latency is the minimum of the current period and the previous one. */
+  private static final long BASE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  /** One connection carries at least 20 MB/s, and this many bytes in each round trip. */
+  private static final long ROUND_TRIP_BYTES = 1 << 20;
+
+  private static final long NANOS_PER_BYTE = 50;
+  private static final long UNKNOWN = Long.MAX_VALUE;
+
+  /**
+   * @param lastStartNanos the latest start among its requests
+   */
+  record Round(long delayNanos, long baseNanos, double throttledShare, long lastStartNanos) {
+    Round withDelayNanos(long otherNanos) {
+      return new Round(otherNanos, baseNanos, throttledShare, lastStartNanos);
+    }
+  }
+
+  private static final class BaseLatency {
+    private long currentNanos = UNKNOWN;
+    private long previousNanos = UNKNOWN;
+    private long periodStartNanos;
+
+    void addSample(long latencyNanos, long nowNanos) {
+      if (currentNanos == UNKNOWN || nowNanos - periodStartNanos >= BASE_PERIOD_NANOS) {
+        previousNanos = currentNanos;
+        currentNanos = UNKNOWN;
+        periodStartNanos = nowNanos;
+      }
+      currentNanos = Math.min(currentNanos, latencyNanos);
+    }
+
+    long getNanos() {
+      return currentNanos == UNKNOWN ? 0 : Math.min(currentNanos, previousNanos);
+    }
+  }
+
+  private BaseLatency readLatency = new BaseLatency();
+  private BaseLatency writeLatency = new BaseLatency();
+  private long roundStartNanos;
+  private long lastStartNanos;
+  private long minDelayNanos = UNKNOWN;
+  private int answerCount;
+  private int throttledCount;
+
+  DelayEstimator(long nowNanos) {
+    roundStartNanos = nowNanos;
+  }
+
+  /** Returns the lowest recent latency, or 0 before the first answer. */
+  long getBaseNanos(boolean isWrite) {
+    return (isWrite ? writeLatency : readLatency).getNanos();
+  }
+
+  /** Forgets the base latencies, because the store has become slower. */
+  void resetBaseLatencies() {
+    readLatency = new BaseLatency();
+    writeLatency = new BaseLatency();
+  }
+
+  /** Returns the request's queueing delay. */
+  long recordAnswer(boolean isWrite, long byteCount, long startNanos, long nowNanos) {
+    long latencyNanos = nowNanos - startNanos;
+    (isWrite ? writeLatency : readLatency).addSample(latencyNanos, nowNanos);
+    long baseNanos = getBaseNanos(isWrite);
+    long transferNanos = byteCount * (NANOS_PER_BYTE + baseNanos / ROUND_TRIP_BYTES);
+    long delayNanos = Math.max(0, latencyNanos - baseNanos * 3 / 2 - transferNanos);
+    minDelayNanos = Math.min(minDelayNanos, delayNanos);
+    if (answerCount++ == 0 || startNanos - lastStartNanos > 0) {
+      lastStartNanos = startNanos;
+    }
+    return delayNanos;
+  }
+
+  void recordThrottled() {
+    throttledCount++;
+  }
+
+  /** Returns the round and starts the next, or returns null if it is too short yet. */
+  @Nullable Round tryEndRound(long nowNanos) {
+    if (answerCount < MIN_ROUND_ANSWER_COUNT || nowNanos - roundStartNanos < MIN_ROUND_NANOS) {
+      return null;
+    }
+    double share = (double) throttledCount / (throttledCount + answerCount);
+    var round =
+        new Round(
+            minDelayNanos,
+            Math.max(1, Math.max(readLatency.getNanos(), writeLatency.getNanos())),
+            throttledCount > 1 && share >= MIN_THROTTLED_SHARE ? share : 0,
+            lastStartNanos);
+    startRound(nowNanos);
+    return round;
+  }
+
+  void startRound(long nowNanos) {
+    roundStartNanos = nowNanos;
+    minDelayNanos = UNKNOWN;
+    answerCount = 0;
+    throttledCount = 0;
+  }
+}

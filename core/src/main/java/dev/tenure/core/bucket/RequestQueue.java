@@ -1,0 +1,63 @@
+package dev.tenure.core.bucket;
+
+import dev.tenure.core.port.Scheduler;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+
+/**
+ * One client's attempts that wait in the {@link RequestLimiter}. Reads and writes wait apart,
+ * because an outage may concern only one of them.
+ *
+ * <p>Thread: any, under the limiter's lock.
+ */
+final class RequestQueue {
+  /** An attempt, from its submission until it is released or cancelled. */
+  static final class Ticket {
+    final RequestQueue queue;
+    final boolean isWrite;
+    final long byteCount;
+    final Runnable onStart;
+    long number;
+
+    /** {@code byteCount} is the size of the body, or an estimate for a read. */
+    Ticket(RequestQueue queue, boolean isWrite, long byteCount, Runnable onStart) {
+      this.queue = queue;
+      this.isWrite = isWrite;
+      this.byteCount = byteCount;
+      this.onStart = onStart;
+    }
+  }
+
+  final Priority priority;
+  final Scheduler loop;
+  final int maxConcurrency;
+
+  /** Whether its attempts go on in an outage, each with only its own backoff. */
+  final boolean ignoresOutage;
+
+  final SequencedSet<Ticket> reads = new LinkedHashSet<>();
+  final SequencedSet<Ticket> writes = new LinkedHashSet<>();
+  int inFlightCount;
+
+  /** The limiter's number of its latest start. Of equal queues, the lowest is next. */
+  long lastStartNumber;
+
+  /** Its next write in an outage starts no earlier. */
+  long nextOutageWriteNanos;
+
+  RequestQueue(Priority priority, Scheduler loop, int maxConcurrency, boolean ignoresOutage) {
+    this.priority = priority;
+    this.loop = loop;
+    this.maxConcurrency = maxConcurrency;
+    this.ignoresOutage = ignoresOutage;
+    this.nextOutageWriteNanos = loop.getMonotonicNanos();
+  }
+
+  SequencedSet<Ticket> getTickets(boolean isWrite) {
+    return isWrite ? writes : reads;
+  }
+
+  int getWaitingCount() {
+    return reads.size() + writes.size();
+  }
+}
