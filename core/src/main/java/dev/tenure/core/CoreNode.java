@@ -60,7 +60,7 @@ public final class CoreNode {
             config.cluster().getRenewalIntervalNanos());
     Bucket leaseBucket = guard.guardBucket(ports.leaseBucket(), ports.scheduler());
     Bucket logBucket = guard.guardBucket(ports.logBucket(), ports.scheduler());
-    var limiter = new RequestLimiter(ports.scheduler().getMonotonicNanos());
+    var limiter = new RequestLimiter(ports.logBucket(), ports.scheduler().getMonotonicNanos());
     var clients = new BucketClient.Factory(limiter, ports.scheduler(), ports.random());
     context =
         new ClusterContext(

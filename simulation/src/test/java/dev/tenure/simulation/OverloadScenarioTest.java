@@ -19,7 +19,6 @@ class OverloadScenarioTest {
   private static final int MAX_SEED_COUNT = 100;
 
   @Test
-  @ExpectedFailure(message = "the activations that are refused")
   void activatesObjectsWhileEachBucketRequestTakesOverASecond() {
     runWithEachSeed(
         seed -> {
@@ -35,7 +34,6 @@ class OverloadScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the activations that are refused")
   void activatesObjectsWhileAllNodesLackTheCpu() {
     runWithEachSeed(
         seed -> {
@@ -69,7 +67,6 @@ class OverloadScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the uploads of checkpoints")
   void uploadsNoCheckpointsWhileTheLeaseCannotBeRenewed() {
     runWithEachSeed(
         seed -> {

@@ -104,7 +104,7 @@ public final class BucketClient {
     this(
         new MeasuredBucket(
             bucket,
-            new RequestLimiter(scheduler.getMonotonicNanos()),
+            new RequestLimiter(bucket, scheduler.getMonotonicNanos()),
             new RequestQueue(Priority.FOREGROUND, scheduler, maxConcurrency, false)),
         random,
         urgency,

@@ -95,6 +95,13 @@ final class CongestionWindow {
     wasFullInRound = usedSize >= size;
   }
 
+  /** All nodes resume together after an outage, so the window starts small and grows slowly. */
+  void restart(long nowNanos) {
+    size = Math.max(settings.minSize(), settings.initialSize() / 4);
+    lastDecreaseNanos = nowNanos;
+    lastCongestionNanos = nowNanos;
+  }
+
   private boolean isInSlowStart(long nowNanos) {
     return nowNanos - lastCongestionNanos >= SLOW_START_DELAY_NANOS;
   }

@@ -20,10 +20,10 @@ final class DelayEstimator {
   /** A base latency is the minimum of the current period and the previous one. */
   private static final long BASE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(60);
 
-  /** One connection carries at least 20 MB/s, and this many bytes in each round trip. */
-  private static final long ROUND_TRIP_BYTES = 1 << 20;
+  /** One connection carries at least 20 MB/s, and 1 MiB in each round trip. */
+  private static final long NANOS_PER_BODY_COST = 1_600_000;
 
-  private static final long NANOS_PER_BYTE = 50;
+  private static final long BODY_COST_PER_ROUND_TRIP = 32;
   private static final long UNKNOWN = Long.MAX_VALUE;
 
   /**
@@ -78,11 +78,11 @@ final class DelayEstimator {
   }
 
   /** Returns the request's queueing delay. */
-  long recordAnswer(boolean isWrite, long byteCount, long startNanos, long nowNanos) {
+  long recordAnswer(boolean isWrite, int bodyCost, long startNanos, long nowNanos) {
     long latencyNanos = nowNanos - startNanos;
     (isWrite ? writeLatency : readLatency).addSample(latencyNanos, nowNanos);
     long baseNanos = getBaseNanos(isWrite);
-    long transferNanos = byteCount * (NANOS_PER_BYTE + baseNanos / ROUND_TRIP_BYTES);
+    long transferNanos = bodyCost * (NANOS_PER_BODY_COST + baseNanos / BODY_COST_PER_ROUND_TRIP);
     long delayNanos = Math.max(0, latencyNanos - baseNanos * 3 / 2 - transferNanos);
     minDelayNanos = Math.min(minDelayNanos, delayNanos);
     if (answerCount++ == 0 || startNanos - lastStartNanos > 0) {

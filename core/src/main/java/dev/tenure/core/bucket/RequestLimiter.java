@@ -1,6 +1,7 @@
 package dev.tenure.core.bucket;
 
 import dev.tenure.core.bucket.RequestQueue.Ticket;
+import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Scheduler;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -20,10 +21,11 @@ public final class RequestLimiter {
   /** Without the reserved ones. The connection pools are sized for it. */
   public static final int MAX_IN_FLIGHT_COUNT = 320;
 
-  /** A read costs 1. The weights are a store's ratios of requests, writes and bytes a second. */
+  /** A read costs 1, and a body adds to either. Stores carry far fewer writes than reads. */
   private static final int WRITE_COST = 3;
 
-  private static final int BYTES_PER_COST = 32 << 10;
+  /** An expected size comes from a manifest, which may be damaged. */
+  private static final int MAX_BODY_COST = 1 << 12;
 
   private static final CongestionWindow.Settings FOREGROUND_SETTINGS =
       new CongestionWindow.Settings(TimeUnit.MILLISECONDS.toNanos(150), 16, 128, 3);
@@ -39,14 +41,13 @@ public final class RequestLimiter {
   /** For how long a round's result describes the store. */
   private static final long ROUND_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** Between attempts in an outage, and for each unit of cost of a client's previous body. */
   private static final long OUTAGE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
-  /** 128 KiB/s for each client. */
-  private static final long OUTAGE_NANOS_PER_BYTE = TimeUnit.SECONDS.toNanos(1) >> 17;
 
   /** In an outage, a background write is sent only if no other has been for this long. */
   private static final long OUTAGE_BACKGROUND_NANOS = TimeUnit.SECONDS.toNanos(4);
 
+  private final int bytesPerCost;
   private final BucketProgress readProgress;
   private final BucketProgress writeProgress;
   private final DelayEstimator estimator;
@@ -64,7 +65,8 @@ public final class RequestLimiter {
   private boolean hasOutageTimer;
   private boolean isBackgroundOverdue;
 
-  public RequestLimiter(long nowNanos) {
+  public RequestLimiter(Bucket bucket, long nowNanos) {
+    bytesPerCost = bucket.getRequestEquivalentBytes();
     readProgress = new BucketProgress(nowNanos);
     writeProgress = new BucketProgress(nowNanos);
     estimator = new DelayEstimator(nowNanos);
@@ -150,7 +152,7 @@ public final class RequestLimiter {
   synchronized void recordLatency(
       RequestQueue queue, boolean isWrite, long byteCount, long startNanos) {
     long nowNanos = queue.loop.getMonotonicNanos();
-    long delayNanos = estimator.recordAnswer(isWrite, byteCount, startNanos, nowNanos);
+    long delayNanos = estimator.recordAnswer(isWrite, getBodyCost(byteCount), startNanos, nowNanos);
     if (queue.priority != Priority.RESERVED) {
       getWindow(queue).recordAnswer(getCost(isWrite, byteCount), startNanos, delayNanos, nowNanos);
     }
@@ -166,6 +168,8 @@ public final class RequestLimiter {
     getProgress(isWrite).recordSuccess(nowNanos);
     if (wasOutage) {
       estimator.startRound(nowNanos);
+      foreground.restart(nowNanos);
+      background.restart(nowNanos);
       startTickets(queue.loop, null);
     }
   }
@@ -291,7 +295,7 @@ public final class RequestLimiter {
     queue.lastStartNumber = nextNumber++;
     if (ticket.isWrite) {
       lastWriteStartNanos = nowNanos;
-      queue.nextOutageWriteNanos = nowNanos + ticket.byteCount * OUTAGE_NANOS_PER_BYTE;
+      queue.nextOutageWriteNanos = nowNanos + getBodyCost(ticket.byteCount) * OUTAGE_INTERVAL_NANOS;
     } else {
       lastReadStartNanos = nowNanos;
     }
@@ -319,7 +323,11 @@ public final class RequestLimiter {
     return ticket.queue.priority == Priority.URGENT || ticket.queue.priority == Priority.FOREGROUND;
   }
 
-  private static int getCost(boolean isWrite, long byteCount) {
-    return (isWrite ? WRITE_COST : 1) + (int) (byteCount / BYTES_PER_COST);
+  private int getCost(boolean isWrite, long byteCount) {
+    return (isWrite ? WRITE_COST : 1) + getBodyCost(byteCount);
+  }
+
+  private int getBodyCost(long byteCount) {
+    return (int) Math.min(byteCount / bytesPerCost, MAX_BODY_COST);
   }
 }

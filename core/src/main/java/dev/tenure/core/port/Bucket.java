@@ -10,6 +10,14 @@ import org.jspecify.annotations.Nullable;
  * {@link Failure}.
  */
 public interface Bucket {
+  /** The ratio of a store that carries 16,000 requests or 500 MB a second. */
+  int REQUEST_EQUIVALENT_BYTES = 32 << 10;
+
+  /** Returns the size of a body whose transfer loads the store as much as one more request. */
+  default int getRequestEquivalentBytes() {
+    return REQUEST_EQUIVALENT_BYTES;
+  }
+
   void get(String key, Consumer<GetResult> callback);
 
   /** Like {@link #get}, but a node's adapters do not buffer a body of over {@code maxBytes}. */

@@ -56,6 +56,7 @@ public final class OverloadRun {
     world = new World(seed, null);
     var bucket = new BucketStore(world);
     bucket.getUsage().setWeigher(OverloadModel::weighBody);
+    bucket.setByteScale(OverloadModel.BYTE_SCALE);
     fleet = new Fleet(world, bucket, model.createConfig(), _ -> Board.createApplication());
     workload = new BoardWorkload(fleet, seed);
   }

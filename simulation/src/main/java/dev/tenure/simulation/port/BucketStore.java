@@ -26,6 +26,7 @@ public final class BucketStore {
   private final List<Observer> observers = new ArrayList<>();
   private final BucketUsage usage = new BucketUsage();
   private @Nullable BucketCapacity capacity;
+  private int byteScale = 1;
 
   public BucketStore(World world) {
     this.world = world;
@@ -38,6 +39,15 @@ public final class BucketStore {
   /** Limits the throughput of all clients together. Null, the default, is no limit. */
   public void setCapacity(@Nullable BucketCapacity newCapacity) {
     capacity = newCapacity;
+  }
+
+  /** Declares that one byte of a body stands for {@code scale} bytes. */
+  public void setByteScale(int scale) {
+    byteScale = scale;
+  }
+
+  int getByteScale() {
+    return byteScale;
   }
 
   @Nullable BucketCapacity getCapacity() {

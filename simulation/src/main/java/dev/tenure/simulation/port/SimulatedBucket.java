@@ -40,6 +40,11 @@ public final class SimulatedBucket implements Bucket {
   }
 
   @Override
+  public int getRequestEquivalentBytes() {
+    return REQUEST_EQUIVALENT_BYTES / store.getByteScale();
+  }
+
+  @Override
   public void get(String key, Consumer<GetResult> callback) {
     new Request<>("GET", key, callback, callback::accept)
         .read(() -> hasPrefix(key, faults.errorPagePrefix) ? ERROR_PAGE : store.get(key));
