@@ -4,6 +4,7 @@ import { PassThrough } from 'node:stream';
 import * as timers from 'node:timers';
 import { setImmediate } from 'node:timers/promises';
 import { inspect } from 'node:util';
+import { brotliDecompressSync, gunzipSync } from 'node:zlib';
 import { expect, test, vi } from 'vitest';
 import { getCurrentSection, runOutsideObject } from '../src/worker/input-gate.js';
 import { Channel, FrameBlob } from '../src/worker/channel.js';
@@ -125,24 +126,33 @@ test("refuses storage to a callback of Node.js inside another event's transactio
   instance.committer.close('the test has ended');
 });
 
-test('sends a large response with the deletion that would otherwise drop it', async () => {
-  class Download {
-    constructor(readonly state: DurableObjectState) {}
+test.each([
+  ['identity', (body: Uint8Array) => body],
+  ['gzip', gunzipSync],
+  ['br', brotliDecompressSync],
+])(
+  'sends a large %s response with the deletion that would otherwise drop it',
+  async (encoding, decode) => {
+    class Download {
+      constructor(readonly state: DurableObjectState) {}
 
-    fetch(): Response {
-      deleteObject(this.state);
-      return new Response(new Uint8Array(2 << 20));
+      fetch(): Response {
+        deleteObject(this.state);
+        return new Response(new Uint8Array(2 << 20), { headers: { 'content-encoding': encoding } });
+      }
     }
-  }
-  const { instance, listCommits } = activateInstance(Download, {});
-  const request = { method: 'GET', url: 'http://object/', headers: [], body: [0, 0] as const };
-  const principal = { name: 'ada', claims: {} };
+    const { instance, listCommits } = activateInstance(Download, {});
+    const request = { method: 'GET', url: 'http://object/', headers: [], body: [0, 0] as const };
+    const principal = { name: 'ada', claims: {} };
 
-  instance.enqueueEvent({ id: 1, kind: 'request', request, principal }, EMPTY_BLOB);
+    instance.enqueueEvent({ id: 1, kind: 'request', request, principal }, EMPTY_BLOB);
 
-  const findDeletion = () => listCommits().find(({ ops }) => ops.length > 0);
-  await expect.poll(() => findDeletion()?.results[0]?.response?.body.length).toBe(2 << 20);
-});
+    const findDeletion = () => listCommits().find(({ ops }) => ops.length > 0);
+    await expect.poll(findDeletion).toBeDefined();
+    const bodies = findDeletion()?.results.flatMap(({ response }) => response?.body ?? []);
+    expect(bodies?.map((body) => decode(body).length)).toEqual([2 << 20]);
+  },
+);
 
 test("runs another user's woken code before the section that follows the wake-up", async () => {
   const { instance } = activateInstance(Object, {});

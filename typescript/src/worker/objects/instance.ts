@@ -192,10 +192,14 @@ export class Instance implements InstanceParts {
         : serveRpc(this.#object, request, (error) => this.#countFailure(error));
     }
     const response = await this.#callHandler('fetch', createRequest(request));
-    return bufferResponse(response, (state) => ({
-      ...DurableObjectId.getAddress(this.id),
-      token: this.plainSockets.getToken(state),
-    }));
+    return bufferResponse(
+      response,
+      (state) => ({
+        ...DurableObjectId.getAddress(this.id),
+        token: this.plainSockets.getToken(state),
+      }),
+      () => this.store.hasPendingDeletion,
+    );
   }
 
   /** An alarm that a running handler has set waits for that handler. */

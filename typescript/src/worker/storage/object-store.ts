@@ -189,6 +189,11 @@ export class ObjectStore {
     this.#pageOperationIndex = this.#operations.length;
   }
 
+  /** Whether the next commit deletes the object, and is therefore the last. */
+  get hasPendingDeletion(): boolean {
+    return this.#operations.some(([name]) => name === 'deleteObject');
+  }
+
   /** A running alarm stays stored until it succeeds, but is not visible. */
   getAlarm(): number | undefined {
     this.#owner.prepareAccess();

@@ -1,6 +1,14 @@
 /** As on Cloudflare, a program sees a body without its `Content-Encoding`, unless it sets `encodeBody`. */
 import { promisify } from 'node:util';
-import { brotliCompress, brotliDecompress, constants, gunzip, gzip } from 'node:zlib';
+import {
+  brotliCompress,
+  brotliCompressSync,
+  brotliDecompress,
+  constants,
+  gunzip,
+  gzip,
+  gzipSync,
+} from 'node:zlib';
 import { MAX_RESPONSE_BYTES } from '../limits.js';
 
 /** Brotli's default takes about a second for each megabyte. */
@@ -9,18 +17,24 @@ const DECODING_OPTIONS = { maxOutputLength: MAX_RESPONSE_BYTES };
 
 interface Codec {
   encode(body: Uint8Array): Promise<Uint8Array>;
+  encodeSync(body: Uint8Array): Uint8Array;
   decode(body: Uint8Array): Promise<Uint8Array>;
 }
 
 const CODECS = new Map<string | undefined, Codec>([
   [
     'gzip',
-    { encode: promisify(gzip), decode: (body) => promisify(gunzip)(body, DECODING_OPTIONS) },
+    {
+      encode: promisify(gzip),
+      encodeSync: gzipSync,
+      decode: (body) => promisify(gunzip)(body, DECODING_OPTIONS),
+    },
   ],
   [
     'br',
     {
       encode: (body) => promisify(brotliCompress)(body, BROTLI_OPTIONS),
+      encodeSync: (body) => brotliCompressSync(body, BROTLI_OPTIONS),
       decode: (body) => promisify(brotliDecompress)(body, DECODING_OPTIONS),
     },
   ],

@@ -142,10 +142,14 @@ export async function bufferRequest(request: AnyRequest): Promise<BufferedReques
   return { method, url, headers, body: await readBody('the request', request, MAX_PAYLOAD_BYTES) };
 }
 
-/** `describeUpgrade` gets the end of a pair that stays in the worker. */
+/**
+ * `describeUpgrade` gets the end of a pair that stays in the worker. If `isLastTask` returns true,
+ * the body is compressed within the current task.
+ */
 export async function bufferResponse(
   response: unknown,
   describeUpgrade: (state: SocketState) => BufferedResponse['socket'],
+  isLastTask = () => false,
 ): Promise<BufferedResponse> {
   if (!(response instanceof NativeResponse)) {
     throw new TypeError(`fetch() must return a Response, but returned ${typeof response}`);
@@ -154,7 +158,11 @@ export async function bufferResponse(
   const headers = listEncodedHeaders(response.headers);
   const content = await readBody('the response', response, MAX_RESPONSE_BYTES);
   const codec = response.body && !encodedResponses.has(response) ? findCodec(headers) : undefined;
-  const body = codec ? await codec.encode(content) : content;
+  const body = !codec
+    ? content
+    : isLastTask()
+      ? codec.encodeSync(content)
+      : await codec.encode(content);
   if (!webSocket) {
     return { status, headers, body };
   }
