@@ -75,6 +75,11 @@ export class QueueCopy<Sender extends QueueSender = QueueSender> {
     return this.#committed !== undefined && this.queue.size === 0 && !this.isDecided;
   }
 
+  /** Whether the queue is from the `resume` option, and has not been stored under its lock yet. */
+  get isNewlyResumed(): boolean {
+    return this.#committed === undefined && this.queue.isShared;
+  }
+
   /** Whether neither the queue nor its copy has a write. */
   get isFinished(): boolean {
     return this.#committed === undefined && this.queue.size === 0;

@@ -16,9 +16,13 @@ export async function moveQueues(
     const lockName = newNames.get(header.lockName);
     if (lockName !== undefined && header.holdCause === undefined) {
       tables.queues.put({ ...header, lockName }, [partition, header.clientId]);
-      tables.queues.put(lockName, formatMoveKey(header.clientId));
+      writeMovedLockName(tables, header.clientId, lockName);
     }
   }
+}
+
+export function writeMovedLockName(tables: Tables, clientId: string, lockName: string): void {
+  tables.queues.put(lockName, formatMoveKey(clientId));
 }
 
 /** Returns the lock to which the queue was last moved, if any. */

@@ -13,7 +13,7 @@ import {
   writeTombstones,
   type QueueHeader,
 } from './queue-records.js';
-import { moveQueues, readMovedLockName } from './queue-takeover.js';
+import { moveQueues, readMovedLockName, writeMovedLockName } from './queue-takeover.js';
 import {
   createRandomId,
   WriteQueue,
@@ -386,10 +386,14 @@ export class StoredQueues {
   async #findTakenQueues(tables: Tables): Promise<Set<string>> {
     const copies = [...this.#copies.values()];
     const isTaken = await Promise.all(
-      copies.map(async ({ clientId, origin }) => {
-        const lockName = this.#locks.canExpire
+      copies.map(async ({ clientId, origin, isNewlyResumed }) => {
+        let lockName = this.#locks.canExpire
           ? origin.lockName
           : await readMovedLockName(tables, clientId);
+        if (isNewlyResumed && lockName !== undefined && lockName !== origin.lockName) {
+          // That move was of another copy. The object deduplicates what both send.
+          writeMovedLockName(tables, clientId, (lockName = origin.lockName));
+        }
         return (
           lockName !== undefined &&
           (lockName !== origin.lockName || (await hasTombstone(tables, clientId)))

@@ -1025,6 +1025,23 @@ test('takes over the write of a tab that cannot connect, which then does not rep
   expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/title=old', 'a/title=new', 'a/last=1']);
 });
 
+test('holds no write that is suspended after another tab has taken it over', async () => {
+  const resumer = await openBlockedResumer();
+  await browser.waitFor((await browser.openTab()).client.send('a/title=new'));
+
+  const resume = resumer.client.suspend();
+  const { library } = browser.openPage();
+  const store = await browser.waitFor(library.OfflineStore.open(PARTITION));
+  const client = new library.TenureClient({ ...CLIENT_OPTIONS, store, resume });
+  await browser.waitFor(client.send('a/last=1'));
+
+  expect(client.resumedWrites).toHaveLength(1);
+  expect(client.listHeldWrites()).toEqual([]);
+  expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/title=old', 'a/title=new', 'a/last=1']);
+  await browser.advanceTime(2000);
+  expect(await listUnsentObjects()).toEqual([]);
+});
+
 test.each(['none', 'unavailable'] as const)(
   'a frozen tab does not repeat a write that was taken over a day ago, with the fault %s',
   async (fault) => {
