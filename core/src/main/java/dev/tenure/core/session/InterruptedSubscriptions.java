@@ -11,7 +11,8 @@ import java.util.OptionalLong;
 
 /**
  * Where the subscriptions of recently lost sockets began, so that the same client continues them on
- * its next socket. A socket that the application has closed leaves no entry.
+ * its next socket. A socket that is closed by the application, is refused, or ends without a
+ * subscription removes its client's entry.
  *
  * <p>Thread: the object's shard.
  */
@@ -33,7 +34,9 @@ final class InterruptedSubscriptions {
   }
 
   void addEntry(Session session, List<String> prefixes, long subscribedSequence) {
-    if (!prefixes.isEmpty()) {
+    if (prefixes.isEmpty()) {
+      removeEntry(session, prefixes);
+    } else {
       var entry =
           new Entry(computeDigest(prefixes), subscribedSequence, scheduler.getMonotonicNanos());
       entries.putLast(createKey(session), entry);

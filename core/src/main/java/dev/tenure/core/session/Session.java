@@ -328,6 +328,9 @@ public final class Session implements SessionInput {
   /** Closes the socket at once. Answers that were still queued leave their outcome unknown. */
   public void fail(HostError error) {
     end(SessionEnd.FAILED, new SessionEvent.Failed(error));
+    if (!error.isRetryable()) {
+      table.interruptedSubscriptions.removeEntry(this, List.of());
+    }
   }
 
   public void endAsDiverged(Position survivingPosition) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Connection;
 import dev.tenure.api.Position;
+import dev.tenure.api.RefusedException;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.wire.ChangeOperation;
 import dev.tenure.wire.ClientFrame;
@@ -24,7 +25,11 @@ class SubscriptionTest {
               new ScriptedObject(context) {
                 @Override
                 public void onOpen(Connection connection) {
-                  connection.subscribe("s/");
+                  if (storage.containsKey("refused")) {
+                    throw new RefusedException("forbidden", "the client is revoked");
+                  } else if (!storage.containsKey("unsubscribed")) {
+                    connection.subscribe("s/");
+                  }
                 }
               });
 
@@ -143,6 +148,26 @@ class SubscriptionTest {
     fleet.post(FIRST, "remove s/a");
 
     assertThat(resume(mirrored).getFrames(ServerFrame.Change.class)).hasSize(expectedChangeCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"refused, false", "refused, true", "unsubscribed, false", "unsubscribed, true"})
+  void continuesNoSubscriptionAfterAnOpenWithoutIt(String revocationKey, boolean isHalfOpen) {
+    Position mirrored = fleet.post(FIRST, "fill s/large 10000").position();
+    fleet.connect(FIRST, "bystander");
+    TestSocket first = fleet.connect(FIRST, "client");
+    first.waitFor(ServerFrame.Synced.class);
+    if (!isHalfOpen) {
+      first.disconnect();
+    }
+    fleet.post(FIRST, "put " + revocationKey + " 1");
+    TestSocket revoked = fleet.connect(FIRST, "client");
+    fleet.runFor(Duration.ofSeconds(1));
+    revoked.disconnect();
+    fleet.post(FIRST, "put s/a secret");
+    fleet.post(FIRST, "remove s/a;remove " + revocationKey);
+
+    assertThat(resume(mirrored).getFrames(ServerFrame.Change.class)).isEmpty();
   }
 
   @Test
