@@ -1,9 +1,15 @@
-# A recovery keeps too little as salvage
+# A recovery kept too little as salvage
 
-**Found by** an independent test. All three are open, no fix was tried, and the causes are from reading.
+**Found by** an independent test. Each command exited with 0.
 
-| Trigger | Cause |
-|---|---|
-| Back up; write 12 keys of 500 kB, remove them and restore them; recover with `--replace` or after a lost head; apply the salvage. Six keys are missing. | `HistoryRemains.salvageWritesAfter` omits ranges with `wholeSequence() == 0`, which includes chunks of partial restore records. `SalvageEdit.findGap` ignores gaps inside an epoch. |
-| Lose a chunk after the backup, beside a later snapshot, and run `--replace`. | For an intact head, `HeadInstaller.findLaterSnapshot` checks only the manifest's start. |
-| Replace an object from the backup of a standby cluster with a later epoch. | Positions are compared with the backup's end, without a check that the backup contains them. |
+| Symptom | Cause | Fix |
+|---|---|---|
+| After `restore-backup OBJECT` and `salvage --apply`, the keys from the middle of a large restore were missing. | A chunk without a whole state was skipped, which was meant for imports. | A piece is kept if anything shows that its restore ended. `salvage --apply` refuses a restore that lacks a piece. |
+| `--replace` destroyed a write that only a snapshot had after a lost chunk. | For an intact head, only the manifest's start was checked. | `ReplacedHistory` finds the last write of the readable state that salvage cannot keep, because its record is missing, erased or imported. Unless the backup has it, the command needs `--accept-loss`. |
+| `--replace` from a standby cluster's backup salvaged nothing. | Positions were compared with the backup's end. | Each epoch of the replaced history is looked up in the backup. |
+
+**Wrong guess.** The first fix salvaged everything after the point where the histories diverge. That included the backup's own chunks, which are uploaded first.
+
+**Cost.** `--replace` reads the object's blobs twice.
+
+**Tests.** `ReplacedHistoryTest`, `SalvageEditTest.refusesARestoreThatLacksAPiece`.

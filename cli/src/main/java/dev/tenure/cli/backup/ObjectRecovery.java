@@ -27,11 +27,14 @@ import dev.tenure.core.storage.history.HeadStatus;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.core.storage.history.HistoryPoint;
+import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryVerifier;
 import dev.tenure.core.storage.history.Manifest;
 import dev.tenure.core.storage.history.ManifestWriter;
 import dev.tenure.core.storage.history.OwnerResolver;
+import dev.tenure.core.storage.history.Positions;
 import dev.tenure.core.storage.history.RecordRun;
+import dev.tenure.core.storage.history.ReplacedHistory;
 import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.history.SnapshotRef;
 import dev.tenure.core.storage.history.StoredHead;
@@ -76,6 +79,7 @@ final class ObjectRecovery {
   private final long startNanos = CommandEnvironment.getCurrent().getMonotonicNanos();
   private final HistoryConfig config = HistoryConfig.createDefault();
   private Position position;
+  private Predicate<Position> isLost = _ -> false;
   private @Nullable Occupant occupant;
   private @Nullable Head newHead;
   private Optional<WakeUpEntry> wakeUp = Optional.empty();
@@ -130,7 +134,7 @@ final class ObjectRecovery {
         backedUp -> {
           occupant = checkOccupant(batch.getInstaller(), waitForRelease(batch, admin), backedUp);
           if (occupant instanceof Vacant(Target vacant)) {
-            checkLaterSnapshot(batch.getInstaller(), vacant, backedUp);
+            isLost = selectLostWrites(vacant, backedUp);
             checkSource(backedUp);
           }
         });
@@ -149,7 +153,7 @@ final class ObjectRecovery {
       Target raised = vacant.raiseFirstEpoch(generation.computeUnusedEpoch(target));
       try {
         target.<StoredHead>read(
-            callback -> batch.installFork(raised, requireNonNull(newHead), callback));
+            callback -> batch.installFork(raised, requireNonNull(newHead), isLost, callback));
         occupant = new Installed(raised.firstEpoch(), false);
       } catch (BucketSession.HistoryException e) {
         // A claim may have followed the write before its answer arrived (R4).
@@ -274,18 +278,39 @@ final class ObjectRecovery {
     };
   }
 
-  /** Salvage keeps only records, and a purge or a retention may have removed them. */
-  private void checkLaterSnapshot(HeadInstaller installer, Target vacant, Head backedUp) {
+  /** Salvage keeps only records, so this throws if the cluster's state depends on others. */
+  private Predicate<Position> selectLostWrites(Target vacant, Head backedUp) {
+    Position end = backedUp.getLastPosition();
     boolean isDamaged = vacant.status() instanceof HeadStatus.Damaged;
+    if (!isDamaged && !vacant.replacesWrites()) {
+      return Positions.selectAfter(end);
+    }
+    ReplacedHistory replaced =
+        target.await(
+            callback -> ReplacedHistory.readHistory(target.getStore(), vacant, end, callback));
+    Optional<Predicate<Position>> filter =
+        replaced.findLostWrites(last -> findSurvivingPosition(backedUp, last));
     if (replacement != Replacement.WITH_LOSS
-        && (isDamaged || vacant.replacesWrites())
-        && target.<Boolean>await(
-            callback ->
-                installer.findLaterSnapshot(vacant, backedUp.getLastPosition(), callback))) {
+        && filter.orElse(_ -> true).test(replaced.lastUnsalvageable())) {
       throw new BucketSession.HistoryException(
-          "has a later state in the cluster that salvage cannot keep, because its records are purged, expired or imported; run 'tenure %s', or give it up with --replace --accept-loss"
+          "has a later state in the cluster that salvage cannot keep, because its records are missing, purged, expired or imported; run 'tenure %s', or give it up with --replace --accept-loss"
               .formatted(isDamaged ? "repair" : "export"));
     }
+    return filter.orElse(Positions.selectAfter(end));
+  }
+
+  private Optional<Position> findSurvivingPosition(Head backedUp, Position last) {
+    var history = new History(key, backedUp.manifest());
+    HistoryResult<Position> result =
+        source.await(callback -> source.getReader().findSurvivingPosition(history, last, callback));
+    return switch (result) {
+      case HistoryResult.Success<Position>(Position surviving) -> Optional.of(surviving);
+      case HistoryResult.Failure<Position>(var cause, _)
+          when cause == HistoryResult.Cause.EXPIRED ->
+          Optional.empty();
+      case HistoryResult.Failure<Position> failure ->
+          throw new BucketSession.HistoryException(failure.message());
+    };
   }
 
   /** Returns {@link Vacant} or {@link Installed}, and throws if a recovery would drop a write. */

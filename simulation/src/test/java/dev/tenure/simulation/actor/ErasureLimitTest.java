@@ -125,7 +125,8 @@ class ErasureLimitTest {
             new OwnerResolver(access.store, 0));
     HeadInstaller.Target target =
         access.read(callback -> installer.prepareTarget(KEY, FIRST, callback));
-    access.<StoredHead>read(callback -> installer.installFork(target, content, callback));
+    access.<StoredHead>read(
+        callback -> installer.installFork(target, content, _ -> false, callback));
   }
 
   private void waitUntilReleased() {

@@ -78,7 +78,7 @@ public record RestoreEdit(StateSnapshot target, TypeOptions options, @Nullable D
         timeMillis,
         schemaVersion,
         RestoreMarks.markBatches(
-            OperationBatch.splitLazily("tenure:restore", operations.iterator()), epoch));
+            OperationBatch.splitLazily(RestoreMarks.PRINCIPAL, operations.iterator()), epoch));
   }
 
   @Override

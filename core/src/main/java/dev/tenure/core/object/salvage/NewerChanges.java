@@ -11,6 +11,7 @@ import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.history.LostWrites;
 import dev.tenure.core.storage.history.Pins;
 import dev.tenure.core.storage.history.Positions;
+import dev.tenure.core.storage.history.RestoreMarks;
 import dev.tenure.core.storage.history.RestoreNotices;
 import dev.tenure.core.storage.history.SalvageOrigin;
 import dev.tenure.core.storage.state.Operation;
@@ -43,6 +44,9 @@ public final class NewerChanges {
 
   /** The lost records that end the run of a script's alarm. */
   private final List<WriteRecord> scriptRuns;
+
+  /** The first lost restore that is replayed. A later lost migration is that of its state. */
+  private @Nullable Position firstRestore;
 
   private final boolean tracksPins;
   private Position pinChange = Position.START;
@@ -92,6 +96,7 @@ public final class NewerChanges {
       long epoch = record.position().epoch();
       scannedSequence = Math.min(scannedSequence, lostWrites.getForkSequence(epoch));
       lostEpochs.add(epoch);
+      addLostRestore(record);
       SalvageOrigin.listOrigins(record).forEach(origin -> lostEpochs.add(origin.epoch()));
       streamHookKeys(record).forEach(key -> repetitionsByHookKey.put(key, false));
       for (Operation operation : record.operations()) {
@@ -184,6 +189,9 @@ public final class NewerChanges {
     if (origins.isEmpty()) {
       resentRequests.addRecord(record);
       streamHookKeys(record).forEach(key -> repetitionsByHookKey.replace(key, true));
+    } else if (origins.stream()
+        .anyMatch(origin -> origin.isApplied() && lostEpochs.contains(origin.epoch()))) {
+      addLostRestore(record);
     }
     scannedSequence = sequence;
     if (record.operations().stream().noneMatch(Operation::changesValue)) {
@@ -324,7 +332,21 @@ public final class NewerChanges {
    * has run again.
    */
   boolean isHookRepeated(WriteRecord lost) {
-    return streamHookKeys(lost).anyMatch(key -> repetitionsByHookKey.getOrDefault(key, false));
+    boolean followsRestore =
+        firstRestore != null
+            && Positions.WRITE_ORDER.compare(firstRestore, SalvageOrigin.getOriginalPosition(lost))
+                < 0;
+    return streamHookKeys(lost)
+        .filter(key -> !followsRestore || !key.equals(LifecycleMarks.MIGRATION))
+        .anyMatch(key -> repetitionsByHookKey.getOrDefault(key, false));
+  }
+
+  private void addLostRestore(WriteRecord record) {
+    Position position = SalvageOrigin.getOriginalPosition(record);
+    if (record.principal().equals(RestoreMarks.PRINCIPAL)
+        && (firstRestore == null || Positions.WRITE_ORDER.compare(position, firstRestore) < 0)) {
+      firstRestore = position;
+    }
   }
 
   private static Stream<String> streamHookKeys(WriteRecord record) {

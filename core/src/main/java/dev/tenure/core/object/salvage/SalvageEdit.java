@@ -234,6 +234,13 @@ public final class SalvageEdit implements StateEdit {
       WriteRecord before = lost.get(index - 1);
       Position previous = before.position();
       Position next = lost.get(index).position();
+      boolean lacksRestorePiece =
+          RestoreMarks.leavesPartialRestore(before) && next.sequence() > previous.sequence() + 1;
+      if (lacksRestorePiece && isKept(state, before)) {
+        return Optional.of(
+            createRefusal(
+                before, "is a part of a restore whose next part is missing" + FORCE_ADVICE));
+      }
       if (next.epoch() != previous.epoch()
           && next.sequence()
               > Math.max(

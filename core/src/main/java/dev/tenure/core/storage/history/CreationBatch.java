@@ -3,6 +3,7 @@ package dev.tenure.core.storage.history;
 import static dev.tenure.core.storage.history.HistoryResult.chain;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
 import dev.tenure.core.model.Sha256;
@@ -14,6 +15,7 @@ import dev.tenure.wire.ByteReader;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,9 +148,15 @@ public final class CreationBatch {
 
   /** See {@link HeadInstaller#installFork}. */
   public void installFork(
-      HeadInstaller.Target target, Head content, Consumer<HistoryResult<StoredHead>> callback) {
+      HeadInstaller.Target target,
+      Head content,
+      Predicate<Position> isLost,
+      Consumer<HistoryResult<StoredHead>> callback) {
     prepareWrite(
-        target, content, callback, marked -> installer.installFork(target, marked, callback));
+        target,
+        content,
+        callback,
+        marked -> installer.installFork(target, marked, isLost, callback));
   }
 
   void installHead(

@@ -11,6 +11,7 @@ import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,54 +93,40 @@ public record HeadInstaller(HistoryStore store, ClusterIdentity cluster, OwnerRe
     }
   }
 
-  /** Installs the history of {@code content}, and declares every later write as lost. */
+  /**
+   * Installs the history of {@code content}, and declares every later write as lost.
+   *
+   * @param isLost selects the writes of the old history that are kept as salvage
+   */
   public void installFork(
-      Target target, Head content, Consumer<HistoryResult<StoredHead>> callback) {
+      Target target,
+      Head content,
+      Predicate<Position> isLost,
+      Consumer<HistoryResult<StoredHead>> callback) {
     Head fork = content.forkInto(cluster.clusterId(), target.firstEpoch() + 1);
-    salvageWritesAfter(
+    salvageWrites(
         target,
         content.getLastPosition(),
+        isLost,
         chain(callback, _ -> installHead(target, fork, callback)));
   }
 
   /**
-   * Reports whether the object has a state after {@code end} that only a snapshot or an import
-   * leads to.
-   */
-  public void findLaterSnapshot(Target target, Position end, Consumer<Boolean> callback) {
-    if (target.status() instanceof HeadStatus.Intact) {
-      Manifest manifest = target.getHead().manifest();
-      callback.accept(
-          Positions.WRITE_ORDER.compare(manifest.getStart().position(), end) > 0
-              || (manifest.startsAtImport()
-                  && !new History(target.key(), manifest).isKnownToContain(end)));
-      return;
-    }
-    var remains = new HistoryRemains(store, target.key(), target.status());
-    remains.readRemains(
-        List.of(),
-        () -> {
-          SnapshotRef start = new RepairPlan(remains).getChain().start();
-          callback.accept(
-              start != null
-                  && !start.isEmpty()
-                  && Positions.WRITE_ORDER.compare(start.mark().position(), end) > 0);
-        });
-  }
-
-  /**
-   * Keeps a damaged or replaced object's writes after {@code end}, whose blobs the new head makes
+   * Keeps a damaged or replaced object's lost writes, whose blobs a new head at {@code end} makes
    * garbage.
    */
-  void salvageWritesAfter(
-      Target target, Position end, Consumer<HistoryResult<List<Boolean>>> callback) {
+  void salvageWrites(
+      Target target,
+      Position end,
+      Predicate<Position> isLost,
+      Consumer<HistoryResult<List<Boolean>>> callback) {
     if (target.status() instanceof HeadStatus.Intact && !target.replacesWrites()) {
       callback.accept(new Success<>(List.of()));
       return;
     }
     var remains = new HistoryRemains(store, target.key(), target.status());
     Runnable salvageRemains =
-        () -> remains.readRemains(List.of(), () -> remains.salvageWritesAfter(end, callback));
+        () -> remains.readRemains(List.of(), () -> remains.salvageWrites(isLost, callback));
     reportLoss(
         target,
         end,

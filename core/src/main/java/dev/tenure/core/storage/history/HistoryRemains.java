@@ -11,6 +11,7 @@ import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.ByteReader;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -95,6 +96,9 @@ final class HistoryRemains {
    */
   private final Set<Long> importEpochs = new HashSet<>();
 
+  /** The last record of each run that the erasure limit keeps out of the salvage. */
+  private final List<Position> erasedEnds = new ArrayList<>();
+
   private boolean hasChunks;
 
   HistoryRemains(HistoryStore store, ObjectKey objectKey, HeadStatus status) {
@@ -132,14 +136,19 @@ final class HistoryRemains {
                     onDone));
   }
 
-  /** Stores the checkpointed writes after {@code end} as salvage, apart from unfinished imports. */
-  void salvageWritesAfter(Position end, Consumer<HistoryResult<List<Boolean>>> onDone) {
+  /**
+   * Stores the checkpointed writes that are {@code isLost} as salvage, apart from imports and
+   * unfinished restores. In each epoch, they are the last ones.
+   */
+  void salvageWrites(Predicate<Position> isLost, Consumer<HistoryResult<List<Boolean>>> onDone) {
+    Map<Long, Long> wholeSequences = findWholeSequences();
+    Predicate<Position> isSelected =
+        isLost.and(
+            position -> position.sequence() <= wholeSequences.getOrDefault(position.epoch(), 0L));
     List<Range> laterRanges =
         ranges.stream()
-            .filter(
-                range ->
-                    !range.isSalvaged() && Positions.WRITE_ORDER.compare(range.last(), end) > 0)
-            .filter(range -> range.wholeSequence() > 0 && range.last().epoch() > getBaseEpoch())
+            .filter(range -> !range.isSalvaged() && isLost.test(range.last()))
+            .filter(range -> !isImportedOrDeleted(range.last().epoch()))
             .toList();
     Parallel.<Range, Boolean>map(
         laterRanges,
@@ -153,14 +162,42 @@ final class HistoryRemains {
                             .storeRecords(
                                 objectKey,
                                 records.stream()
-                                    .filter(
-                                        record ->
-                                            Positions.WRITE_ORDER.compare(record.position(), end)
-                                                > 0)
+                                    .filter(record -> isSelected.test(record.position()))
                                     .map(WriteRecord::encode)
                                     .toList(),
                                 () -> callback.accept(new Success<>(true))))),
         onDone);
+  }
+
+  /** Returns the last readable write of {@code lineage} that salvage would not keep. */
+  Position findLastUnsalvageable(Map<Long, Long> lineage) {
+    return Stream.concat(
+            erasedEnds.stream(),
+            ranges.stream().map(Range::last).filter(last -> isImportedOrDeleted(last.epoch())))
+        .filter(last -> lineage.containsKey(last.epoch()))
+        .map(
+            last ->
+                new Position(
+                    last.epoch(),
+                    Math.min(last.sequence(), lineage.getOrDefault(last.epoch(), 0L))))
+        .max(Positions.WRITE_ORDER)
+        .orElse(Position.START);
+  }
+
+  private boolean isImportedOrDeleted(long epoch) {
+    return importEpochs.contains(epoch) || epoch <= getBaseEpoch();
+  }
+
+  /** Returns for each epoch the last sequence that is known not to be inside a restore. */
+  private Map<Long, Long> findWholeSequences() {
+    var sequences = new HashMap<Long, Long>();
+    Stream.of(
+            ranges.stream().map(range -> new Position(range.last().epoch(), range.wholeSequence())),
+            predecessors.values().stream(),
+            Stream.of(head.getLastPosition(), witness.lastPosition()))
+        .flatMap(positions -> positions)
+        .forEach(position -> sequences.merge(position.epoch(), position.sequence(), Math::max));
+    return sequences;
   }
 
   /**
@@ -294,6 +331,10 @@ final class HistoryRemains {
       previous = record.position();
       addPurgeMark(record);
     }
+    run.records().reversed().stream()
+        .filter(record -> erasureLimit.covers(record.toStamp()))
+        .findFirst()
+        .ifPresent(record -> erasedEnds.add(record.position()));
     addRanges(
         run.records().stream().dropWhile(record -> limit.isPurged(record.toStamp())).toList(),
         false,

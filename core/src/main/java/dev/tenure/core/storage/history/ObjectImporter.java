@@ -124,9 +124,10 @@ public final class ObjectImporter {
         target ->
             batch
                 .getInstaller()
-                .salvageWritesAfter(
+                .salvageWrites(
                     target,
                     source.exportedPosition(),
+                    Positions.selectAfter(source.exportedPosition()),
                     chain(callback, _ -> createObject(source, target, callback))));
   }
 

@@ -231,7 +231,7 @@ public final class ObjectRepair {
     Runnable copyChain =
         () -> copier.copyChain(chain(callback, copy -> installCopy(target, plan, copy, callback)));
     Position end = plan.dropsRemainingHead() ? Position.START : plan.getChain().end();
-    remains.salvageWritesAfter(end, chain(callback, _ -> copyChain.run()));
+    remains.salvageWrites(Positions.selectAfter(end), chain(callback, _ -> copyChain.run()));
   }
 
   /** A node keeps the wake-up entry of a damaged object, so it can precede the head. */
@@ -269,7 +269,10 @@ public final class ObjectRepair {
       installer.installHead(target, content, onInstalled);
     } else {
       installer.installFork(
-          target.raiseFirstEpoch(plan.getLastKnownPosition().epoch() + 1), content, onInstalled);
+          target.raiseFirstEpoch(plan.getLastKnownPosition().epoch() + 1),
+          content,
+          Positions.selectAfter(content.getLastPosition()),
+          onInstalled);
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,10 +51,15 @@ final class RepairPlan {
   private final Chain chain;
 
   RepairPlan(HistoryRemains remains) {
+    this(remains, _ -> false);
+  }
+
+  /** The history does not end in an epoch that {@code isForeignEpoch}. */
+  RepairPlan(HistoryRemains remains, LongPredicate isForeignEpoch) {
     this.remains = remains;
     witness = remains.getWitness();
     baseEpoch = remains.getBaseEpoch();
-    latestWrite = findLatestWrite();
+    latestWrite = findLatestWrite(isForeignEpoch);
     NavigableMap<Long, Long> lineage = traceLineage(getLastKnownPosition());
     // The erasure limit hides a purge of a recovered history behind those of its predecessor.
     long purgedSequence = remains.findPurgedSequence(position -> isInLineage(lineage, position));
@@ -175,13 +181,13 @@ final class RepairPlan {
   }
 
   /** An epoch without writes ends at its predecessor. It is null if all epochs are deleted. */
-  private @Nullable Position findLatestWrite() {
+  private @Nullable Position findLatestWrite(LongPredicate isForeignEpoch) {
     Stream<Position> claims =
         remains.getPredecessors().headMap(witness.epoch(), true).keySet().stream()
             .map(epoch -> new Position(epoch, 0));
     return Stream.of(streamWholeEnds(true), claims, Stream.of(witness.lastPosition()))
         .flatMap(positions -> positions)
-        .filter(position -> position.epoch() > baseEpoch)
+        .filter(position -> position.epoch() > baseEpoch && !isForeignEpoch.test(position.epoch()))
         .max(WRITE_ORDER)
         .map(last -> last.sequence() > 0 ? last : remains.getPredecessors().get(last.epoch()))
         .orElse(null);

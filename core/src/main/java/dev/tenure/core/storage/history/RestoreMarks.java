@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: applying the records after the first to the restored keys changes none of them.
  */
 public final class RestoreMarks {
+  /** The principal of the records of a restore. */
+  public static final String PRINCIPAL = "tenure:restore";
+
   private static final String KEY = "restore";
 
   private RestoreMarks() {}

@@ -7,11 +7,15 @@ import dev.tenure.api.Principal;
 import dev.tenure.core.object.model.PurgeMarks;
 import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.history.LostWrites;
+import dev.tenure.core.storage.history.RestoreMarks;
 import dev.tenure.core.storage.history.SalvageMarks;
 import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.Operation;
+import dev.tenure.core.storage.state.OperationBatch;
 import dev.tenure.core.storage.state.WriteRecord;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -136,6 +140,54 @@ class SalvageEditTest {
     changes.addRecord(createMigrationEnd(2, isNewerRestore));
 
     assertThat(changes.isHookRepeated(lost)).isEqualTo(!isLostRestore && !isNewerRestore);
+  }
+
+  @Test
+  void takesTheMigrationAfterALostRestoreForNoRepeat() {
+    List<WriteRecord> lost =
+        List.of(
+            createMigrationEnd(1, false),
+            createMigrationEnd(2, true),
+            createMigrationEnd(3, false));
+    var fork = new LostWrites.Fork(Position.START, 1, 0);
+    var changes =
+        new NewerChanges(new LostWrites(lost, Map.of(1L, fork, 2L, fork, 3L, fork)), lost);
+
+    changes.addRecord(createMigrationEnd(4, false));
+
+    assertThat(lost).map(changes::isHookRepeated).containsExactly(true, false, false);
+  }
+
+  @Test
+  void refusesARestoreThatLacksAPiece() {
+    var pieces = new ArrayList<WriteRecord>();
+    var batch =
+        new OperationBatch(RestoreMarks.PRINCIPAL, List.of(new Operation.Put("key", new byte[1])));
+    RestoreMarks.markBatches(Collections.nCopies(3, batch).iterator(), 1)
+        .forEachRemaining(
+            piece ->
+                pieces.add(
+                    new WriteRecord(
+                        new Position(1, pieces.size() + 1),
+                        0,
+                        piece.principal(),
+                        1,
+                        piece.operations())));
+    pieces.remove(1);
+    var state = new ObjectState();
+    var lostWrites = new LostWrites(pieces, Map.of(1L, new LostWrites.Fork(Position.START, 1, 0)));
+    var edit =
+        new SalvageEdit(
+            new SalvagedCopies.Merged(lostWrites, Map.of()),
+            state,
+            AppliedWork.NONE,
+            false,
+            List.of());
+
+    edit.createRecords(state.snapshot(), 2, 0).forEachRemaining(state::apply);
+
+    assertThat(state.getValue("key")).isNull();
+    assertThat(edit.getRefusal().orElseThrow().message()).contains("next part is missing");
   }
 
   @Test

@@ -1,0 +1,182 @@
+package dev.tenure.cli.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.api.Position;
+import dev.tenure.cli.common.BucketSession;
+import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.History;
+import dev.tenure.core.storage.history.HistoryConfig;
+import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.core.storage.history.Manifest;
+import dev.tenure.core.storage.history.ManifestWriter;
+import dev.tenure.core.storage.history.RestoreMarks;
+import dev.tenure.core.storage.history.SalvageStore;
+import dev.tenure.core.storage.state.ObjectState;
+import dev.tenure.core.storage.state.Operation;
+import dev.tenure.core.storage.state.OperationBatch;
+import dev.tenure.core.storage.state.WriteRecord;
+import dev.tenure.wire.FormatVersion;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A recovery salvages every readable write that it replaces, or it fails. */
+class ReplacedHistoryTest extends MessageFixtureTest {
+  private static final String HEAD_KEY = HistoryKeys.getHeadKey(LARGE_KEY);
+
+  @BeforeEach
+  void backUpFirstWrite() {
+    createClusterWithFormat(FormatVersion.ERASURE_LIMIT);
+    appendValue("first");
+    checkSuccess(runBackup());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void salvagesEveryPieceOfARestore(boolean isHeadLost) {
+    appendRestore(3);
+    if (isHeadLost) {
+      deleteKey("test", HEAD_KEY);
+    }
+
+    checkSuccess(runRestore("test", "board/large", "--replace"));
+
+    assertThat(listSalvagedSequences()).containsExactly(2L, 3L, 4L);
+  }
+
+  @Test
+  void salvagesNoPieceOfAnUnfinishedRestore() {
+    appendRestore(2);
+    deleteKey("test", HEAD_KEY);
+
+    checkSuccess(runRestore("test", "board/large"));
+
+    assertThat(listSalvagedSequences()).isEmpty();
+  }
+
+  @Test
+  void refusesIfOnlyASnapshotHasTheWriteOfALostChunk() {
+    List<String> earlierKeys = listKeys("test", HistoryKeys.getBlobPrefix(LARGE_KEY));
+    appendValue("second");
+    var lostKeys = new ArrayList<>(listKeys("test", HistoryKeys.getBlobPrefix(LARGE_KEY)));
+    lostKeys.removeAll(earlierKeys);
+    appendValue("third");
+    updateHead(LARGE_KEY, this::addSnapshot);
+    lostKeys.forEach(key -> deleteKey("test", key));
+
+    checkFailure(runRestore("test", "board/large", "--replace"), "--accept-loss");
+
+    assertThat(run("inspect", "board/large").output()).contains("second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesToReplaceAnImport(boolean isHeadLost) throws IOException {
+    deleteObject(LARGE_KEY);
+    var value = new StringBuilder();
+    new Random(1).ints(100_000, 'a', 'z').forEach(value::appendCodePoint);
+    String line = createLine("large", value.toString());
+    checkSuccess(run("import", Files.writeString(directory.resolve("file"), line).toString()));
+    if (isHeadLost) {
+      deleteKey("test", HEAD_KEY);
+    }
+
+    checkFailure(runRestore("test", "board/large", "--replace"), "--accept-loss");
+  }
+
+  /** With 200 epochs, only the index of the backup shows where it has left this history. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "200, false", "1, true"})
+  void salvagesTheWritesThatTheBackupOfAnotherClusterLacks(
+      int standbyEpochCount, boolean isHeadLost) {
+    checkSuccess(runRestore("standby"));
+    try (BucketSession standby = openSession("standby")) {
+      for (int index = 0; index < standbyEpochCount; index++) {
+        var position = new Position(1_000_000 + index, 2 + index);
+        appendRecords(
+            standby,
+            LARGE,
+            List.of(
+                new WriteRecord(
+                    position, 1, "user", 1, List.of(index == 0 ? createLargePut() : WRITE))));
+      }
+    }
+    String backupOption = "--backup-bucket=s3://tenure/standby-backup";
+    checkSuccess(runOnPrefix("standby", "backup", backupOption));
+    appendValue("second");
+    appendValue("third");
+    if (isHeadLost) {
+      storeCurrentWitness();
+      deleteKey("test", HEAD_KEY);
+    }
+    copyStandbyBlobs();
+
+    checkSuccess(run("restore-backup", "board/large", "--replace", backupOption));
+
+    assertThat(listSalvagedSequences()).containsExactly(2L, 3L);
+  }
+
+  /** Appends the first {@code pieceCount} of a restore's three pieces, each in its own chunk. */
+  private void appendRestore(int pieceCount) {
+    var batch = new OperationBatch(RestoreMarks.PRINCIPAL, List.of(createLargePut()));
+    var pieces = RestoreMarks.markBatches(Collections.nCopies(3, batch).iterator(), 2);
+    try (BucketSession session = openSession("test")) {
+      for (int index = 0; index < pieceCount; index++) {
+        var record =
+            new WriteRecord(
+                new Position(2, 2 + index), 1, batch.principal(), 1, pieces.next().operations());
+        appendRecords(session, LARGE, List.of(record));
+      }
+    }
+  }
+
+  private static Operation createLargePut() {
+    var value = new byte[100_000];
+    new Random(1).nextBytes(value);
+    return new Operation.Put("key", value);
+  }
+
+  /** Leaves what an interrupted recovery from the standby's backup does. */
+  private void copyStandbyBlobs() {
+    try (BucketSession standby = openSession("standby");
+        BucketSession cluster = openSession("test")) {
+      for (String key : standby.listKeys(HistoryKeys.getBlobPrefix(LARGE_KEY))) {
+        if (cluster.readKey(key).isEmpty()) {
+          cluster.writeKey(key, null, standby.readKey(key).orElseThrow().body());
+        }
+      }
+    }
+  }
+
+  private Head addSnapshot(Head head) {
+    try (BucketSession session = openSession("test")) {
+      HistoryConfig config = HistoryConfig.createDefault();
+      ObjectState state = session.readLatestState(new History(LARGE_KEY, head.manifest()));
+      var writer = new ManifestWriter(session.getStore(), config, LARGE_KEY, head);
+      Manifest manifest =
+          session.await(
+              callback ->
+                  writer.append(List.of(), state.snapshot(), config.inlineBytes(), callback));
+      return head.advance(manifest, 1);
+    }
+  }
+
+  private List<Long> listSalvagedSequences() {
+    try (BucketSession session = openSession("test")) {
+      List<WriteRecord> records =
+          session.read(
+              callback ->
+                  new SalvageStore(session.getStore()).readObjectWrites(LARGE_KEY, callback));
+      return records.stream().map(record -> record.position().sequence()).toList();
+    }
+  }
+}

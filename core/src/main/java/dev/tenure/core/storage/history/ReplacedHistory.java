@@ -1,0 +1,86 @@
+package dev.tenure.core.storage.history;
+
+import static dev.tenure.core.storage.history.Positions.WRITE_ORDER;
+
+import dev.tenure.api.Position;
+import dev.tenure.core.storage.history.HeadInstaller.Target;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * What the bucket has of the history that a recovery replaces.
+ *
+ * @param end the last position of the replacement
+ * @param lineage the last sequence of each epoch
+ * @param lastUnsalvageable the last write that the latest readable state includes and that salvage
+ *     cannot keep, because its record is missing, erased or imported
+ */
+public record ReplacedHistory(
+    Position end, NavigableMap<Long, Long> lineage, Position lastUnsalvageable) {
+  /** Thread: the event loop. */
+  public static void readHistory(
+      HistoryStore store, Target target, Position end, Consumer<ReplacedHistory> callback) {
+    var remains = new HistoryRemains(store, target.key(), target.status());
+    remains.readRemains(
+        List.of(),
+        () -> {
+          // An interrupted recovery leaves the blobs of its backup.
+          long ownEpoch = Math.max(remains.getWitness().epoch(), remains.getHead().epoch());
+          long lastForeignEpoch =
+              target.status() instanceof HeadStatus.Intact ? Long.MAX_VALUE : end.epoch();
+          RepairPlan.Chain chain =
+              new RepairPlan(remains, epoch -> epoch > ownEpoch && epoch <= lastForeignEpoch)
+                  .getChain();
+          List<Position> unsalvageable =
+              List.of(
+                  SnapshotRef.getMark(chain.start()).position(),
+                  remains.findLastUnsalvageable(chain.lineage()),
+                  target.status() instanceof HeadStatus.Intact
+                      ? target.getHead().manifest().getStart().position()
+                      : Position.START);
+          callback.accept(
+              new ReplacedHistory(
+                  end, chain.lineage(), Collections.max(unsalvageable, WRITE_ORDER)));
+        });
+  }
+
+  /**
+   * Returns a filter for the writes that the replacement lacks. Some precede {@code end} if it is
+   * of another branch.
+   *
+   * @param findSurviving like {@link HistoryReader#findSurvivingPosition} in the replacement, and
+   *     empty if that part of it has expired
+   * @return empty if nothing shows which writes the replacement has
+   */
+  public Optional<Predicate<Position>> findLostWrites(
+      Function<Position, Optional<Position>> findSurviving) {
+    var keptSequencesByEpoch = new HashMap<Long, Long>();
+    for (Map.Entry<Long, Long> entry :
+        lineage.subMap(0L, false, end.epoch(), true).descendingMap().entrySet()) {
+      var last = new Position(entry.getKey(), entry.getValue());
+      Position surviving = findSurviving.apply(last).orElse(null);
+      if (surviving == null) {
+        return Optional.empty();
+      } else if (surviving.equals(last)) {
+        break;
+      } else if (surviving.epoch() == last.epoch()) {
+        keptSequencesByEpoch.put(last.epoch(), surviving.sequence());
+        break;
+      }
+      keptSequencesByEpoch.put(last.epoch(), 0L);
+    }
+    return Optional.of(
+        Positions.selectAfter(end)
+            .or(
+                position ->
+                    position.sequence()
+                        > keptSequencesByEpoch.getOrDefault(position.epoch(), Long.MAX_VALUE)));
+  }
+}
