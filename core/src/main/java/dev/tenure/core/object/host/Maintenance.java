@@ -91,6 +91,7 @@ final class Maintenance<R extends ResidentObject> {
         && object.tryStartHibernation(() -> {})) {
       keptClaimCount++;
     }
+    ownership.getImageRefresher().checkImage(object);
     boolean isKept = object.isWritingImage() || object.isHibernating();
     visitedClaimCount += isKept && object.getResident().getConnectionCount() == 0 ? 1 : 0;
   }
@@ -147,6 +148,7 @@ final class Maintenance<R extends ResidentObject> {
       excessBytes =
           Math.max(excessBytes, usedBytes - Math.min(allowedBytes, limitBytes * LOW_MEMORY_SHARE));
     }
+    ownership.getImageRefresher().setPaused(excessBytes > 0);
     if (excessBytes > 0) {
       // What a shard cannot free remains an excess in the others' next pass.
       new Eviction<>(

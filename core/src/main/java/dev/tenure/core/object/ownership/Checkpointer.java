@@ -322,6 +322,11 @@ final class Checkpointer {
     return lastOffset < ownership.getLog().getCommittedEnd();
   }
 
+  /** Runs {@code onCommitted} once every record so far is committed. */
+  void waitForCommit(Runnable onCommitted) {
+    ownership.waitForCommit(lastOffset, onCommitted);
+  }
+
   boolean isSnapshotDue() {
     // After a large deletion, a load would otherwise need the memory of the earlier state.
     Manifest manifest = stored.head().manifest();

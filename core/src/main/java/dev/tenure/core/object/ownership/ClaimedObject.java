@@ -623,6 +623,7 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
     state = null;
     lastMarks = new LastMarks(dropped);
     stateBytes = 0;
+    ownership.getImageRefresher().cancelRefresh(this);
     memory.dropState();
     host.recordEvent("object_hibernated");
     onHibernated.run();
@@ -651,6 +652,14 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
               timeout.cancel();
               captured.complete(Optional.of(snapshot));
             });
+  }
+
+  void waitForCommit(Runnable onCommitted) {
+    checkpointer.waitForCommit(onCommitted);
+  }
+
+  long getStateBytes() {
+    return stateBytes;
   }
 
   /** Whether no write of this epoch can follow {@code snapshot}. */
@@ -868,6 +877,7 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
   private void stop(ResidentObject.StopReason reason, Runnable onStopped) {
     if (isRunning) {
       isRunning = false;
+      ownership.getImageRefresher().cancelRefresh(this);
       // Beside the commits of the last writes, for which the stop waits anyway.
       updates.commitStopRecord();
       getResident()
@@ -905,6 +915,7 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
   /** Pending operations may refer to an ended claim, so the state goes with its reservation. */
   private void releaseState() {
     state = null;
+    ownership.getImageRefresher().cancelRefresh(this);
     memory.release();
     image.unpin();
   }

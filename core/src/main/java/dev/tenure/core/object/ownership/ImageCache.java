@@ -5,8 +5,10 @@ import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.Pending;
 import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.object.ownership.ImageFile.ImageId;
+import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.Disk;
 import dev.tenure.core.port.Disk.Failure;
 import dev.tenure.core.port.Disk.Success;
@@ -44,7 +46,7 @@ import org.slf4j.LoggerFactory;
  * index. Images are written one part at a time and at a bounded rate, because the journal may share
  * their disk.
  *
- * <p>Invariant (R13): an image is returned only if its position is in the given history. Every
+ * <p>Invariant (R13): the caller uses an image only if its position is in the history. Every
  * failure is a cache miss. Images expire, which bounds how long a node that missed a deletion keeps
  * the data. A pinned image is the only local copy of a claimed object's state, so only a full disk
  * deletes it.
@@ -55,11 +57,29 @@ public final class ImageCache {
   private static final Logger LOGGER = LoggerFactory.getLogger(ImageCache.class);
   private static final long MAX_AGE_MILLIS = TimeUnit.HOURS.toMillis(24);
 
+  /** For how long after the start loads wait for the index, instead of reading the bucket. */
+  private static final long INDEX_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   /** A part is in this many arrays while it is encoded. */
   private static final int ENCODING_COPY_COUNT = 3;
 
   /** For the whole node. */
   private static final long WRITE_BYTES_PER_SECOND = 64 << 20;
+
+  /** The same for the images of running objects, which nothing waits for. */
+  private static final long REFRESH_BYTES_PER_SECOND = 8 << 20;
+
+  /** A smaller file counts as this much toward that rate, because each takes two syncs. */
+  private static final int MIN_REFRESH_FILE_BYTES = 256 << 10;
+
+  /** A refresh leaves this much of the disk to the journal, or the capacity if that is less. */
+  private static final long MIN_FREE_BYTES = 1L << 30;
+
+  /** A refresh evicts no younger image, so running objects do not evict each other's in a loop. */
+  private static final long MIN_EVICTION_AGE_MILLIS = TimeUnit.MINUTES.toMillis(10);
+
+  /** No refresh starts for this long after a full disk, or a write that has failed. */
+  private static final long REFRESH_BACKOFF_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   /** A file takes whole blocks of the disk. */
   private static final int BLOCK_BYTES = 4096;
@@ -90,7 +110,6 @@ public final class ImageCache {
   private final long capacityBytes;
   private final int partBytes;
   private final long maxImageCount;
-  private final long assuredBufferBytes;
 
   /** Those that are not pinned, oldest first. */
   private final LinkedHashMap<ObjectKey, Image> images = new LinkedHashMap<>();
@@ -102,25 +121,28 @@ public final class ImageCache {
    */
   private final Map<ObjectKey, ImageWrite> writes = new HashMap<>();
 
-  private final TaskLimiter writeQueue = new TaskLimiter(1);
+  private final WriteQueue evictionQueue;
+  private final WriteQueue refreshQueue;
+  private final Pending<Boolean> isIndexLoaded = new Pending<>();
 
   /** The objects whose image was written or removed while the index loads; null afterwards. */
   private @Nullable Set<ObjectKey> changedKeys = new HashSet<>();
 
   private long storedBytes;
   private long pinnedBytes;
-  private long queuedBytes;
-  private long nextWriteNanos;
+  private long refreshResumeNanos;
 
   ImageCache(NodeContext node, long capacityBytes, int partBytes) {
     this.node = node;
     this.disk = new TimedDisk(node.scheduler(), node.imageDisk());
     this.capacityBytes = capacityBytes;
     long budgetBytes = node.memory().getBudget().getLimitBytes() / node.getShardCount();
-    this.assuredBufferBytes = Math.max(MIN_BUFFER_BYTES, budgetBytes / BUFFER_BUDGET_DIVISOR);
+    long assuredBufferBytes = Math.max(MIN_BUFFER_BYTES, budgetBytes / BUFFER_BUDGET_DIVISOR);
     this.partBytes = (int) Math.min(partBytes, assuredBufferBytes / ENCODING_COPY_COUNT / 2);
     this.maxImageCount = Math.max(MIN_IMAGE_LIMIT, budgetBytes / BUDGET_BYTES_PER_IMAGE);
-    this.nextWriteNanos = node.scheduler().getMonotonicNanos();
+    this.evictionQueue = new WriteQueue(WRITE_BYTES_PER_SECOND, 0, assuredBufferBytes);
+    this.refreshQueue = new WriteQueue(REFRESH_BYTES_PER_SECOND, MIN_REFRESH_FILE_BYTES, 0);
+    this.refreshResumeNanos = node.scheduler().getMonotonicNanos();
   }
 
   public void loadIndex() {
@@ -131,9 +153,21 @@ public final class ImageCache {
                 RecordSpill.deleteLeftovers(node, names);
                 node.scheduler().runInBackground(() -> parseImages(names), this::addListedImages);
               } else {
-                changedKeys = null;
+                finishIndex();
               }
             });
+    // A listing that outlasts the timeout is still used, because it finds the images to delete.
+    node.scheduler().schedule(INDEX_TIMEOUT_NANOS, () -> isIndexLoaded.complete(false));
+  }
+
+  private void finishIndex() {
+    changedKeys = null;
+    isIndexLoaded.complete(true);
+  }
+
+  /** Runs {@code task}, possibly in the call, once the index is loaded or overdue. */
+  void waitForIndex(Runnable task) {
+    isIndexLoaded.await(_ -> task.run());
   }
 
   /** Returns this shard's images, oldest first. It runs off the loop. */
@@ -165,7 +199,7 @@ public final class ImageCache {
             deleteFiles(image);
           }
         },
-        () -> changedKeys = null);
+        this::finishIndex);
   }
 
   private boolean isCurrent(Image listed) {
@@ -186,18 +220,39 @@ public final class ImageCache {
     return pin == null ? images.get(objectKey) : pin.image;
   }
 
+  /** Returns the position of the image if it is in the history, and saves reading a snapshot. */
+  @Nullable Position findUsablePosition(History history) {
+    Position position = findImagePosition(history.objectKey());
+    return position == null || disk.isStalled() || !history.isUsefulBase(position)
+        ? null
+        : position;
+  }
+
+  /** Returns the position of the image if a tail that follows the history may contain it. */
+  @Nullable Position findPositionAfter(History history) {
+    Position position = findImagePosition(history.objectKey());
+    Position last = history.getLast().position();
+    return position != null
+            && !disk.isStalled()
+            && position.epoch() >= last.epoch()
+            && position.sequence() > last.sequence()
+        ? position
+        : null;
+  }
+
   /**
-   * Reads the object's image if it saves reading a snapshot. Only a lack of memory is a failure.
-   * The callback may run in the call.
+   * Reads the object's image if that is still at {@code position}. Only a lack of memory is a
+   * failure. The callback may run in the call.
    */
   void readImage(
-      History history,
+      ObjectKey objectKey,
+      Position position,
       HistoryStore store,
       Consumer<HistoryResult<Optional<StateSnapshot>>> onResult) {
     Consumer<Optional<StateSnapshot>> callback =
         state -> onResult.accept(new HistoryResult.Success<>(state));
-    Image image = findImage(history.objectKey());
-    if (image == null || disk.isStalled() || !history.isUsefulBase(image.id.position())) {
+    Image image = findImage(objectKey);
+    if (image == null || disk.isStalled() || !image.id.position().equals(position)) {
       callback.accept(Optional.empty());
       return;
     }
@@ -236,7 +291,7 @@ public final class ImageCache {
     if (!canStore(state.getByteSize()) || hasImage(history.objectKey(), state.getPosition())) {
       return;
     }
-    var write = new ImageWrite(history.objectKey(), state, () -> {});
+    var write = new ImageWrite(evictionQueue, history.objectKey(), state, () -> {});
     if (write.reservation.tryGrowTo(state.getHeapBytes())) {
       write.start(history, state);
     }
@@ -250,8 +305,44 @@ public final class ImageCache {
     if (hasImage(history.objectKey(), state.getPosition())) {
       onFinished.run();
     } else {
-      new ImageWrite(history.objectKey(), state, onFinished).start(history, state);
+      new ImageWrite(evictionQueue, history.objectKey(), state, onFinished).start(history, state);
     }
+  }
+
+  /** Whether the disk and the capacity have room for the image of a running object. */
+  boolean canRefresh(ObjectKey objectKey, long stateBytes) {
+    Map.Entry<ObjectKey, Image> oldest = images.firstEntry();
+    boolean hasRoom =
+        (storedBytes + stateBytes <= capacityBytes && images.size() < maxImageCount)
+            || images.containsKey(objectKey)
+            || (oldest != null
+                && oldest.getValue().id.createdMillis()
+                    < node.scheduler().getWallMillis() - MIN_EVICTION_AGE_MILLIS);
+    return changedKeys == null
+        && hasRoom
+        && canStore(stateBytes)
+        && !writes.containsKey(objectKey)
+        && node.scheduler().getMonotonicNanos() - refreshResumeNanos >= 0;
+  }
+
+  /**
+   * Stores {@code state} of a running object at a low rate. Its writes are all committed, and the
+   * caller counts its memory until {@code onFinished} runs, which is never in the call.
+   */
+  Cancellable refreshImage(History history, StateSnapshot state, Runnable onFinished) {
+    long reservedBytes = Math.min(MIN_FREE_BYTES, capacityBytes * node.getShardCount());
+    if (node.imageDisk().pollFreeBytes() - state.getByteSize() < reservedBytes) {
+      suspendRefreshes();
+      node.scheduler().defer(onFinished);
+      return Cancellable.NONE;
+    }
+    var write = new ImageWrite(refreshQueue, history.objectKey(), state, onFinished);
+    write.start(history, state);
+    return write::cancel;
+  }
+
+  private void suspendRefreshes() {
+    refreshResumeNanos = node.scheduler().getMonotonicNanos() + REFRESH_BACKOFF_NANOS;
   }
 
   /** Keeps the image of {@code position} until {@link #unpinImage}, if it exists and fits. */
@@ -295,7 +386,7 @@ public final class ImageCache {
 
   /** Whether a further image would wait for over two seconds. */
   public boolean isBacklogged() {
-    return queuedBytes > 2 * WRITE_BYTES_PER_SECOND / node.getShardCount();
+    return evictionQueue.queuedBytes > 2 * WRITE_BYTES_PER_SECOND / node.getShardCount();
   }
 
   private boolean hasImage(ObjectKey objectKey, Position position) {
@@ -331,6 +422,8 @@ public final class ImageCache {
 
   /** Frees the disk for the journal. */
   public void evictAll() {
+    suspendRefreshes();
+    writes.values().removeIf(write -> write.queue.equals(refreshQueue));
     pins.forEach((objectKey, pin) -> images.put(objectKey, pin.image));
     pins.clear();
     pinnedBytes = 0;
@@ -346,8 +439,11 @@ public final class ImageCache {
       SnapshotDecoder decoder,
       HistoryStore store,
       Consumer<HistoryResult<Runnable>> onTask) {
-    disk.readFile(
+    // Unlike readFile, this syncs nothing, and does not wait for the writes.
+    disk.readRange(
         file.getName(),
+        0,
+        Math.toIntExact(file.byteCount()),
         result -> {
           switch (result) {
             case Success<byte[]>(byte[] stored) ->
@@ -413,8 +509,40 @@ public final class ImageCache {
     image.files.forEach(file -> node.imageDisk().deleteFile(file.getName(), _ -> {}));
   }
 
+  /** Runs writes one at a time, and bounds their rate. */
+  private final class WriteQueue {
+    final TaskLimiter limiter = new TaskLimiter(1);
+    final long bytesPerSecond;
+    final int minFileBytes;
+
+    /** What a write takes even from an exhausted budget, because it may free memory. */
+    final long assuredBufferBytes;
+
+    long queuedBytes;
+    long nextWriteNanos = node.scheduler().getMonotonicNanos();
+
+    WriteQueue(long bytesPerSecond, int minFileBytes, long assuredBufferBytes) {
+      this.bytesPerSecond = bytesPerSecond;
+      this.minFileBytes = minFileBytes;
+      this.assuredBufferBytes = assuredBufferBytes;
+    }
+
+    /** Returns the delay after which {@code byteCount} may be written. */
+    long reserveBandwidth(int byteCount) {
+      long nowNanos = node.scheduler().getMonotonicNanos();
+      long delayNanos = Math.max(0, nextWriteNanos - nowNanos);
+      long chargedBytes = Math.max(byteCount, minFileBytes);
+      nextWriteNanos =
+          nowNanos
+              + delayNanos
+              + TimeUnit.SECONDS.toNanos(chargedBytes) / bytesPerSecond * node.getShardCount();
+      return delayNanos;
+    }
+  }
+
   /** Writes the files of one image. */
   private final class ImageWrite {
+    private final WriteQueue queue;
     private final Image image;
     private final Reservation reservation =
         new Reservation(node.memory().getBudget(), MemoryPurpose.IMAGE);
@@ -423,8 +551,12 @@ public final class ImageCache {
     private final long stateBytes;
     private final Runnable onFinished;
 
+    /** It retains the state. Null before the first part, and after {@link #cancel}. */
+    private @Nullable SnapshotEncoder encoder;
+
     /** {@code onFinished} runs before a stored image can be evicted, and also after a failure. */
-    ImageWrite(ObjectKey objectKey, StateSnapshot state, Runnable onFinished) {
+    ImageWrite(WriteQueue queue, ObjectKey objectKey, StateSnapshot state, Runnable onFinished) {
+      this.queue = queue;
       this.stateBytes = state.getByteSize();
       this.onFinished = onFinished;
       long nowMillis = Math.max(0, node.scheduler().getWallMillis());
@@ -434,42 +566,55 @@ public final class ImageCache {
     void start(History history, StateSnapshot state) {
       long storedSequence = history.manifest().getSnapshotSequence();
       writes.put(history.objectKey(), this);
-      queuedBytes += stateBytes;
+      queue.queuedBytes += stateBytes;
       markChanged(history.objectKey());
       node.scheduler()
           .runInBackground(
               () -> SnapshotEncoder.createFull(state, storedSequence, partBytes),
-              encoder -> writeQueue.submit(onEnded -> encodeNextPart(encoder, onEnded)));
+              created -> {
+                encoder = isCancelled() ? null : created;
+                queue.limiter.submit(this::encodeNextPart);
+              });
+    }
+
+    void cancel() {
+      writes.remove(image.id.key(), this);
+      encoder = null;
     }
 
     /** It does not wait, because the write may be what frees the memory. */
     private boolean tryReserveBuffers(long byteCount) {
-      buffers.resizeTo(Math.min(byteCount, assuredBufferBytes));
+      buffers.resizeTo(Math.min(byteCount, queue.assuredBufferBytes));
       return buffers.tryGrowTo(byteCount);
     }
 
-    private void encodeNextPart(SnapshotEncoder encoder, Runnable onEnded) {
+    private void encodeNextPart(Runnable onEnded) {
+      SnapshotEncoder encoder = this.encoder;
       int partIndex = image.files.size();
-      if (partIndex == encoder.getPartCount() || isCancelled()) {
+      if (encoder == null || partIndex == encoder.getPartCount() || isCancelled()) {
         finish(onEnded);
       } else if (!tryReserveBuffers(
           (long) ENCODING_COPY_COUNT * encoder.estimatePartBytes(partIndex))) {
         writes.remove(image.id.key());
+        suspendRefreshes();
         finish(onEnded);
       } else {
+        // The rate of refreshes also bounds their processor time, so it counts uncompressed bytes.
+        int encodedBytes = encoder.estimatePartBytes(partIndex);
         node.scheduler()
             .runInBackground(
                 () -> ImageFile.encodePart(image.id.key(), encoder, partIndex),
                 stored ->
                     node.scheduler()
                         .schedule(
-                            reserveBandwidth(stored.length),
-                            () -> writePart(encoder, stored, onEnded)));
+                            queue.reserveBandwidth(
+                                queue.equals(refreshQueue) ? encodedBytes : stored.length),
+                            () -> writePart(stored, onEnded)));
       }
     }
 
-    private void writePart(SnapshotEncoder encoder, byte[] stored, Runnable onEnded) {
-      if (isCancelled()) {
+    private void writePart(byte[] stored, Runnable onEnded) {
+      if (encoder == null || isCancelled()) {
         finish(onEnded);
         return;
       }
@@ -482,21 +627,11 @@ public final class ImageCache {
             if (result instanceof Failure<Disk.Done>(Disk.Cause cause, String reason)) {
               LOGGER.warn("cannot write an image: cause={}, reason={}", cause, reason);
               writes.remove(image.id.key(), this);
+              suspendRefreshes();
               evictWhile(_ -> cause == Disk.Cause.FULL);
             }
-            encodeNextPart(encoder, onEnded);
+            encodeNextPart(onEnded);
           });
-    }
-
-    /** Returns the delay after which {@code byteCount} may be written. */
-    private long reserveBandwidth(int byteCount) {
-      long nowNanos = node.scheduler().getMonotonicNanos();
-      long delayNanos = Math.max(0, nextWriteNanos - nowNanos);
-      nextWriteNanos =
-          nowNanos
-              + delayNanos
-              + TimeUnit.SECONDS.toNanos(byteCount) / WRITE_BYTES_PER_SECOND * node.getShardCount();
-      return delayNanos;
     }
 
     private boolean isCancelled() {
@@ -506,9 +641,12 @@ public final class ImageCache {
     private void finish(Runnable onEnded) {
       reservation.release();
       buffers.release();
-      queuedBytes -= stateBytes;
+      queue.queuedBytes -= stateBytes;
       if (writes.remove(image.id.key(), this)) {
         addImage(image);
+        if (queue.equals(refreshQueue)) {
+          node.events().recordEvent("image_refreshed");
+        }
       } else {
         deleteFiles(image);
       }

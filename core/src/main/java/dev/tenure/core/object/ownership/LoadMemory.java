@@ -36,6 +36,8 @@ public final class LoadMemory {
   private boolean exceedsCapacity;
   private boolean isClosed;
   private boolean failsOnUnreadableBlobs;
+  private boolean isUrgent = true;
+  private Runnable onUrgent = () -> {};
 
   /** Builds a state with {@code store}, whose {@link LoadLimit} reserves as the state grows. */
   interface Builder {
@@ -53,6 +55,20 @@ public final class LoadMemory {
   /** Makes builds fail with {@code UNREADABLE} instead of retrying a blob without end. */
   void failOnUnreadableBlobs() {
     failsOnUnreadableBlobs = true;
+  }
+
+  /** Tells whether a write or a request waits for the state, which is the default. */
+  void setUrgent(boolean newIsUrgent) {
+    isUrgent = newIsUrgent;
+    if (isUrgent) {
+      onUrgent.run();
+    }
+  }
+
+  /** Runs {@code listener} now if the load is urgent, and whenever it becomes so. */
+  void setUrgencyListener(Runnable listener) {
+    onUrgent = listener;
+    setUrgent(isUrgent);
   }
 
   /** After a build it covers exactly the state. */

@@ -44,6 +44,7 @@ public final class Ownership<R extends ResidentObject> {
   private final ReplicatedLog log;
   private final ByteWriter recordWriter = new ByteWriter();
   private final StateLoader loader;
+  private final ImageRefresher imageRefresher;
   private final RecordSpill spill;
   private final MemoryBudget budget;
   private final ExpiringMap<ObjectId, IncomingMove> incomingMoves;
@@ -74,6 +75,7 @@ public final class Ownership<R extends ResidentObject> {
     this.refusedObjects = new ExpiringMap<>(host.scheduler(), Duration.ofSeconds(1));
     this.spill = new RecordSpill(host.node(), log);
     this.loader = new StateLoader(host.node(), host.images());
+    this.imageRefresher = new ImageRefresher(this);
     this.checkpointLimiter = new TaskLimiter(host.node().getShardShare(MAX_CONCURRENT_CHECKPOINTS));
     this.budget = host.node().memory().getBudget();
     this.incomingMoves =
@@ -97,6 +99,10 @@ public final class Ownership<R extends ResidentObject> {
 
   public StateLoader getLoader() {
     return loader;
+  }
+
+  public ImageRefresher getImageRefresher() {
+    return imageRefresher;
   }
 
   ObjectMemory.Totals getMemoryTotals() {

@@ -1,8 +1,8 @@
 package dev.tenure.core.object.ownership;
 
+import dev.tenure.api.Position;
 import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.model.ObjectKey;
-import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.port.ExpiringMap;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryReader;
@@ -13,23 +13,29 @@ import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.StateSnapshot;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the latest state of a history from the cheapest source: a state in memory, an image, or
- * the bucket. It bounds the loads in progress.
+ * the bucket. Loads that need the bucket and local ones have separate bounds.
  *
  * <p>Thread: the event loop.
  */
 final class StateLoader {
   /** For the node. */
-  private static final int MAX_CONCURRENT_LOADS = 256;
+  private static final int MAX_BUCKET_LOADS = 256;
+
+  /** For each shard: enough to keep the disk and the processors busy, whose queues have no order. */
+  private static final int MAX_LOCAL_LOADS = 16;
 
   private static final long MAX_PLANNED_RECORD_BYTES = 32 << 20;
 
   private final ImageCache images;
-  private final TaskLimiter limiter;
+  private final LoadQueue bucketLoads;
+  private final LoadQueue localLoads = new LoadQueue(MAX_LOCAL_LOADS);
 
   /** The sizes at which loads were dropped, so that a retry does not load as much again. */
   private final ExpiringMap<ObjectKey, Long> exceededSizes;
@@ -41,7 +47,7 @@ final class StateLoader {
   private final ExpiringMap<ObjectKey, Boolean> damagedObjects;
 
   StateLoader(NodeContext node, ImageCache images) {
-    this.limiter = new TaskLimiter(node.getShardShare(MAX_CONCURRENT_LOADS));
+    this.bucketLoads = new LoadQueue(node.getShardShare(MAX_BUCKET_LOADS));
     this.images = images;
     this.exceededSizes = new ExpiringMap<>(node.scheduler(), Duration.ofMinutes(1));
     this.readFailures = new ExpiringMap<>(node.scheduler(), Duration.ofSeconds(10));
@@ -67,6 +73,13 @@ final class StateLoader {
         getExceededBytes(history), Math.min(history.estimateRestoreBytes(), usualBytes));
   }
 
+  /** Whether a load or prefetch of {@code history} is expected to need no bucket request. */
+  boolean isLocal(History history) {
+    Position imaged = images.findUsablePosition(history);
+    return history.isLocalAfter(imaged == null ? 0 : imaged.sequence())
+        || images.findPositionAfter(history) != null;
+  }
+
   private long getExceededBytes(History history) {
     return Objects.requireNonNullElse(exceededSizes.get(history.objectKey()), 0L);
   }
@@ -77,27 +90,34 @@ final class StateLoader {
       @Nullable StateSnapshot base,
       LoadMemory memory,
       Consumer<HistoryResult<ObjectState>> callback) {
+    buildState(
+        history, memory, (store, onResult) -> load(store, history, base, false, memory, onResult), callback);
+  }
+
+  /**
+   * Loads a base for {@link #loadState} while the tail that follows {@code history} is unknown. It
+   * may be an image beyond the history's end, which only that call shows to be valid.
+   */
+  void prefetchState(
+      History history, LoadMemory memory, Consumer<HistoryResult<ObjectState>> callback) {
+    buildState(
+        history, memory, (store, onResult) -> load(store, history, null, true, memory, onResult), callback);
+  }
+
+  private void buildState(
+      History history,
+      LoadMemory memory,
+      LoadMemory.Builder builder,
+      Consumer<HistoryResult<ObjectState>> callback) {
     SnapshotRef snapshot = history.manifest().snapshot();
     long pinnedBytes = images.getPinnedHeapBytes(history.objectKey());
     long maxBytes =
         Math.min(history.estimateRestoreBytes(), pinnedBytes > 0 ? pinnedBytes : Long.MAX_VALUE);
-    // Loads that wait for the bucket may hold all slots. The memory bounds those of pinned images.
-    TaskLimiter slots = pinnedBytes > 0 ? new TaskLimiter(1) : limiter;
     long knownBytes = getExceededBytes(history);
     memory.buildState(
         Math.max(Math.min(knownBytes, maxBytes), snapshot == null ? 0 : snapshot.byteCount()),
         maxBytes,
-        (store, onResult) ->
-            slots.submit(
-                onEnded ->
-                    load(
-                        store,
-                        history,
-                        base,
-                        result -> {
-                          onEnded.run();
-                          onResult.accept(result);
-                        })),
+        (store, onResult) -> images.waitForIndex(() -> builder.buildState(store, onResult)),
         result -> {
           if (memory.getExceededBytes() > 0) {
             exceededSizes.put(history.objectKey(), memory.getExceededBytes());
@@ -120,25 +140,54 @@ final class StateLoader {
       HistoryStore store,
       History history,
       @Nullable StateSnapshot base,
+      boolean isPrefetch,
+      LoadMemory memory,
       Consumer<HistoryResult<ObjectState>> callback) {
-    var reader = new HistoryReader(store);
     if (history.getLast().sequence() == 0) {
       callback.accept(new HistoryResult.Success<>(new ObjectState()));
-    } else if (base != null && history.isUsefulBase(base.getPosition())) {
-      reader.rollForward(history, base, callback);
+      return;
+    }
+    // The memory bounds the loads of pinned images, which may wait for spilled records.
+    boolean isPinned = images.getPinnedHeapBytes(history.objectKey()) > 0;
+    var slot = new LoadQueue.Slot(memory);
+    Consumer<HistoryResult<ObjectState>> finish =
+        result -> {
+          slot.release();
+          callback.accept(result);
+        };
+    BiConsumer<LoadQueue, Runnable> runIn =
+        (queue, step) -> slot.acquire(isPinned ? new LoadQueue(1) : queue, step);
+    var reader = new HistoryReader(store);
+    Consumer<Optional<StateSnapshot>> replay =
+        start ->
+            runIn.accept(
+                history.isLocalAfter(start.map(state -> state.getPosition().sequence()).orElse(0L))
+                    ? localLoads
+                    : bucketLoads,
+                () ->
+                    start.ifPresentOrElse(
+                        state -> reader.rollForward(history, state, finish),
+                        () -> reader.readLatestState(history, finish)));
+    Position ahead = isPrefetch ? images.findPositionAfter(history) : null;
+    Position imaged = ahead == null ? images.findUsablePosition(history) : ahead;
+    Consumer<Optional<StateSnapshot>> onImage =
+        image -> {
+          if (ahead != null && image.isPresent()) {
+            finish.accept(new HistoryResult.Success<>(new ObjectState(image.get())));
+          } else {
+            replay.accept(image);
+          }
+        };
+    if (base != null && history.isUsefulBase(base.getPosition())) {
+      replay.accept(Optional.of(base));
+    } else if (imaged == null) {
+      replay.accept(Optional.empty());
     } else {
-      images.readImage(
-          history,
-          store,
-          HistoryResult.chain(
-              callback,
-              image -> {
-                if (image.isPresent()) {
-                  reader.rollForward(history, image.get(), callback);
-                } else {
-                  reader.readLatestState(history, callback);
-                }
-              }));
+      runIn.accept(
+          localLoads,
+          () ->
+              images.readImage(
+                  history.objectKey(), imaged, store, HistoryResult.chain(finish, onImage)));
     }
   }
 }

@@ -48,6 +48,11 @@ public record History(
         && estimateBytesAfter(position.sequence()) <= estimateRestoreBytes();
   }
 
+  /** Whether the records after {@code sequence} need no bucket request. */
+  public boolean isLocalAfter(long sequence) {
+    return sequence >= manifest.getBlobSequence();
+  }
+
   /** Returns the size of the latest snapshot and the records after it. */
   public long estimateRestoreBytes() {
     SnapshotRef snapshot = manifest.snapshot();

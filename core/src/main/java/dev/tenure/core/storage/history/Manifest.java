@@ -64,6 +64,11 @@ public record Manifest(
     return cut != null && cut.isEmpty();
   }
 
+  /** Returns the sequence at which the blobs end and the inline records start. */
+  public long getBlobSequence() {
+    return inline.previous().sequence();
+  }
+
   /** Returns the sequence of the latest snapshot, or 0. */
   public long getSnapshotSequence() {
     return SnapshotRef.getMark(snapshot).sequence();
