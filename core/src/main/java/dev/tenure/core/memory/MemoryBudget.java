@@ -65,6 +65,7 @@ public final class MemoryBudget {
 
   private volatile EvictionRequest evictionRequest = new EvictionRequest(0, 0);
   private final AtomicLong evictionRequestTotal = new AtomicLong();
+  private final AtomicLong evictingBytes = new AtomicLong();
   private final AtomicLong refusalTotal = new AtomicLong();
   private final AtomicBoolean isOvercommitActive = new AtomicBoolean();
 
@@ -349,6 +350,20 @@ public final class MemoryBudget {
         current.getUsedBytes(MemoryPurpose.IMAGE)
             + (isOutage ? 0 : current.getUsedBytes(MemoryPurpose.LOAD));
     return requiredBytes + headroomBytes - current.getCommonBytes() - transientBytes;
+  }
+
+  /**
+   * Counts states that leave memory once their image is stored, or with a negative value ends that.
+   */
+  public void addEvictingBytes(long difference) {
+    evictingBytes.addAndGet(difference);
+  }
+
+  /** Whether the evictions in progress make room for a large reservation of {@code byteCount}. */
+  public boolean isEvictingFor(long byteCount) {
+    long freedBytes = evictingBytes.get();
+    return freedBytes > 0
+        && byteCount + headroomBytes <= getLedger().getAvailableStateBytes() + freedBytes;
   }
 
   /** Returns how many waits have started. */

@@ -155,6 +155,32 @@ class HibernationInOutageTest {
     assertWriteIsConfirmedInOutage(FIRST);
   }
 
+  /** The node is filled faster than its disk stores the images of the evicted objects. */
+  @Test
+  void makesGrowthWaitForTheImagesOfEvictedObjects() {
+    SimulatedNode owner = objects.findOwner(FIRST);
+    var ids = new ArrayList<ObjectId>();
+    for (int index = 0; ids.size() < 30; index++) {
+      var id = new ObjectId("test", "other-" + index);
+      if (objects.findOwner(id).equals(owner)) {
+        openSocket(owner, id);
+        ids.add(id);
+      }
+    }
+    ids.subList(0, 15).forEach(id -> objects.post(id, "fill ballast 1500000"));
+    objects.runFor(Duration.ofSeconds(2));
+    owner.getDirectory().getImages().maxLatencyMillis = 1000;
+    var states = new Reservation(getBudget(owner), MemoryPurpose.STATE);
+    states.resizeTo(getBudget(owner).getAttainableBytes(MemoryPurpose.STATE) - 5_000_000);
+    objects.runFor(Duration.ofMillis(500));
+
+    for (ObjectId id : ids.subList(15, 30)) {
+      List<Answer> answers = objects.submit(owner, id, "POST", "fill ballast 1500000", null, null);
+      objects.waitUntil(id + " answers", () -> !answers.isEmpty());
+      assertThat(answers.getFirst().status()).as(answers.getFirst().body()).isEqualTo(200);
+    }
+  }
+
   /** The log holds the memory that the states have left, as the backlog of an outage does. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -1,6 +1,7 @@
 package dev.tenure.core.object.ownership;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.model.ObjectKey;
@@ -42,6 +43,18 @@ final class HibernationImage {
       StateSnapshot state,
       BooleanSupplier isClaimed,
       BooleanSupplier tryDropState) {
+    MemoryBudget budget = host.node().memory().getBudget();
+    long heapBytes = state.getHeapBytes();
+    budget.addEvictingBytes(heapBytes);
+    writeImage(history, state, isClaimed, tryDropState);
+    runAfterWrite(() -> budget.addEvictingBytes(-heapBytes));
+  }
+
+  private void writeImage(
+      History history,
+      StateSnapshot state,
+      BooleanSupplier isClaimed,
+      BooleanSupplier tryDropState) {
     Position position = state.getPosition();
     long heapBytes = state.getHeapBytes();
     var started = new Pending<Boolean>();
@@ -73,7 +86,7 @@ final class HibernationImage {
   void storeDroppedState(History history, StateSnapshot state, BooleanSupplier isClaimed) {
     var memory = new Reservation(host.node().memory().getBudget(), MemoryPurpose.IMAGE);
     memory.resizeTo(state.getHeapBytes());
-    storeState(history, state, isClaimed, () -> true);
+    writeImage(history, state, isClaimed, () -> true);
     runAfterWrite(memory::release);
   }
 

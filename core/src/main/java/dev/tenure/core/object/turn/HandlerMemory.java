@@ -68,6 +68,10 @@ public final class HandlerMemory {
   private boolean isOverMemoryLimit;
   private @Nullable Reservation handlerReservation;
   private @Nullable Reservation writeReservation;
+
+  /** The room for its state's growth that the work has waited for. */
+  private @Nullable Reservation growthReservation;
+
   private volatile @Nullable TurnAllowance allowance;
   private @Nullable MemoryShortage shortage;
 
@@ -233,7 +237,11 @@ public final class HandlerMemory {
   /** It also ends a shortage, if the state could now reach the size that was refused. */
   boolean allowsGrowth(long addedBytes) {
     long heapBytes = state.getHeapBytes();
-    boolean isAllowed = !isOverMemoryLimit && budget.allowsGrowth(heapBytes, addedBytes);
+    boolean isAllowed =
+        !isOverMemoryLimit
+            && (budget.allowsGrowth(heapBytes, addedBytes)
+                || (writtenBytes + addedBytes <= getByteCount(growthReservation)
+                    && heapBytes + addedBytes <= budget.getMaxStateBytes()));
     if (isAllowed
         && refusedStateBytes > 0
         && budget.allowsGrowth(heapBytes, Math.max(addedBytes, refusedStateBytes - heapBytes))) {
@@ -258,15 +266,26 @@ public final class HandlerMemory {
   }
 
   /**
-   * A refusal is retryable while an eviction or a move may still make room. It is then final, so
-   * that a client's later deletions do not wait behind the write for good. Memory may have been
-   * free between two distant refusals, so only a part of that time counts.
+   * The work waits for evictions that only wait for the disk. A refusal is retryable while a later
+   * eviction or a move may still make room. It is then final, so that a client's later deletions do
+   * not wait behind the write for good. Memory may have been free between two distant refusals, so
+   * only a part of that time counts.
    */
   void checkGrowth(long addedBytes) {
     if (addedBytes <= 0 || allowsGrowth(addedBytes)) {
       return;
     }
     long newBytes = state.getHeapBytes() + addedBytes;
+    // The transaction may write more, and a further shortage would run it again.
+    long roomBytes =
+        Math.max(
+            2 * (writtenBytes + addedBytes),
+            Math.min(budget.getLimitBytes() / 64, Limits.MAX_TRANSACTION_BYTES));
+    if (!isOverMemoryLimit
+        && newBytes <= budget.getMaxStateBytes()
+        && budget.isEvictingFor(roomBytes)) {
+      throw recordShortage(MemoryPurpose.LOAD, roomBytes);
+    }
 
     long nowMillis = TimeUnit.NANOSECONDS.toMillis(scheduler.getMonotonicNanos());
     long gapMillis = nowMillis - lastRefusalMillis;
@@ -320,6 +339,8 @@ public final class HandlerMemory {
     releaseAll();
     if (granted.getPurpose() == MemoryPurpose.WRITE) {
       writeReservation = granted;
+    } else if (granted.getPurpose() == MemoryPurpose.LOAD) {
+      growthReservation = granted;
     } else if (granted.getPurpose() == MemoryPurpose.ALLOWANCE) {
       allowance = new TurnAllowance(budget, scheduler, granted);
     } else {
@@ -329,7 +350,7 @@ public final class HandlerMemory {
 
   /** A turn ends once this is true, so that a reservation belongs to one item. */
   boolean hasReservation() {
-    return handlerReservation != null || writeReservation != null;
+    return handlerReservation != null || writeReservation != null || growthReservation != null;
   }
 
   /**
@@ -361,11 +382,12 @@ public final class HandlerMemory {
   void releaseAll() {
     endHandler();
     if (hasReservation()) {
-      Stream.of(handlerReservation, writeReservation)
+      Stream.of(handlerReservation, writeReservation, growthReservation)
           .filter(Objects::nonNull)
           .forEach(Reservation::release);
       handlerReservation = null;
       writeReservation = null;
+      growthReservation = null;
     }
     if (allowance != null) {
       allowance.release();

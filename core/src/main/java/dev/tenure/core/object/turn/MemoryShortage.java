@@ -26,6 +26,8 @@ final class MemoryShortage extends HostRefusedException {
 
   /** Whether the memory is held by work that will end. */
   boolean isWorthWaiting() {
-    return purpose == MemoryPurpose.HANDLER || purpose == MemoryPurpose.WRITE;
+    return purpose == MemoryPurpose.HANDLER
+        || purpose == MemoryPurpose.WRITE
+        || purpose == MemoryPurpose.LOAD;
   }
 }
