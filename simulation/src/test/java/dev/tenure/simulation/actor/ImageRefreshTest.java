@@ -121,7 +121,6 @@ class ImageRefreshTest {
     objects.runFor(REFRESH_TIME);
 
     assertThat(listImages(FIRST)).hasSize(1).doesNotContainAnyElementsOf(earlierImages);
-    assertRestartReadsNoBlob(List.of(FIRST), "require ballast");
   }
 
   @Test

@@ -28,7 +28,9 @@ final class StateLoader {
   /** For the node. */
   private static final int MAX_BUCKET_LOADS = 256;
 
-  /** For each shard: enough to keep the disk and the processors busy, whose queues have no order. */
+  /**
+   * For each shard: enough to keep the disk and the processors busy, whose queues have no order.
+   */
   private static final int MAX_LOCAL_LOADS = 16;
 
   private static final long MAX_PLANNED_RECORD_BYTES = 32 << 20;
@@ -91,7 +93,10 @@ final class StateLoader {
       LoadMemory memory,
       Consumer<HistoryResult<ObjectState>> callback) {
     buildState(
-        history, memory, (store, onResult) -> load(store, history, base, false, memory, onResult), callback);
+        history,
+        memory,
+        (store, onResult) -> load(store, history, base, false, memory, onResult),
+        callback);
   }
 
   /**
@@ -101,7 +106,10 @@ final class StateLoader {
   void prefetchState(
       History history, LoadMemory memory, Consumer<HistoryResult<ObjectState>> callback) {
     buildState(
-        history, memory, (store, onResult) -> load(store, history, null, true, memory, onResult), callback);
+        history,
+        memory,
+        (store, onResult) -> load(store, history, null, true, memory, onResult),
+        callback);
   }
 
   private void buildState(
