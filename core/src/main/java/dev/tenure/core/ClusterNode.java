@@ -22,6 +22,7 @@ import dev.tenure.core.cluster.recovery.RecoveryContext;
 import dev.tenure.core.cluster.recovery.RecoveryCoordinator;
 import dev.tenure.core.cluster.recovery.RevokedLogSearch;
 import dev.tenure.core.cluster.recovery.SegmentSweeper;
+import dev.tenure.core.cluster.recovery.StartupWindow;
 import dev.tenure.core.cluster.startup.FormatGate;
 import dev.tenure.core.log.LogPoint;
 import dev.tenure.core.log.TailPage;
@@ -137,6 +138,7 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
             copies,
             new DamagedLogs(),
             new RecoveryBuffers(context),
+            new StartupWindow(context),
             () -> log == null ? 0 : log.getLease().getBucketWorkingNanos());
     var recovery =
         new RecoveryCoordinator(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.CoreConfig;
 import dev.tenure.core.cluster.ClusterConfig;
+import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.storage.history.Manifest;
@@ -38,15 +39,7 @@ class RecoveryMemoryScenarioTest {
   @CsvSource({"3,1", "3,3", "9,9"})
   void recoveriesHoldAFixedShareOfTheMemory(int nodeCount, int crashCount) {
     startNodes(nodeCount, BUDGET_BYTES);
-    List<SocketClient> sockets = connectSockets(OBJECTS_PER_NODE * nodeCount);
-    writeToAll(sockets);
-    cluster.startBucketOutage();
-    cluster.runFor(Duration.ofSeconds(5));
-    for (int count = 0; count < WRITE_COUNT; count++) {
-      writeToAll(sockets);
-      cluster.runFor(Duration.ofMillis(100));
-    }
-
+    List<SocketClient> sockets = writeBacklogs(nodeCount);
     for (SimulatedNode node : cluster.getNodes().subList(0, crashCount)) {
       node.kill();
       node.getTraffic().resetCounts();
@@ -82,6 +75,49 @@ class RecoveryMemoryScenarioTest {
     assertThat(reservedBytes.getMax()).isBetween(BUDGET_BYTES / 40, BUDGET_BYTES / 4);
     assertThat(answers).allMatch(cluster::isInBucket);
     assertThat(cluster.getEventCount("loss_declared")).isZero();
+  }
+
+  @Test
+  void transfersAndUploadsEachBacklogOnce() {
+    startNodes(3, BUDGET_BYTES);
+    writeBacklogs(3);
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.kill();
+      node.getTraffic().resetCounts();
+      node.getBucketFaults().addedOneWayNanos = Duration.ofMillis(40).toNanos();
+      node.start();
+    }
+
+    cluster.endBucketOutage();
+    cluster.waitUntil("the logs are closed", () -> cluster.getEventCount("log_closed") == 3);
+
+    long segmentCount = cluster.getFleet().getBucket().listKeys(Segment.PREFIX).size();
+    assertThat(segmentCount).isGreaterThan(60);
+    assertThat(cluster.getEventCount("recovery_in_several_segments"))
+        .as("the parts that recoverers wrote or read")
+        .isLessThan(segmentCount * 11 / 10);
+    assertThat(sumTraffic("frames SEAL")).isLessThan(4 * segmentCount);
+  }
+
+  @Test
+  void recoveryThatCannotUploadLeavesThePermitToAnother() {
+    startNodes(4, BUDGET_BYTES);
+    writeBacklogs(4);
+    SimulatedNode recoverer = cluster.getNodes().getFirst();
+    String ownPrefix = Segment.getPrefix(recoverer.getLogStatus().incarnation());
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.kill();
+      node.start();
+    }
+
+    cluster.endBucketOutage();
+    cluster
+        .getNodesExcept(recoverer)
+        .forEach(node -> node.getBucketFaults().conflictingPrefix = Segment.PREFIX);
+    recoverer.getBucketFaults().conflictingPrefix = ownPrefix;
+    cluster.runFor(Duration.ofMinutes(2));
+
+    assertThat(cluster.getEventCount("log_closed")).isGreaterThanOrEqualTo(2);
   }
 
   @ParameterizedTest
@@ -129,6 +165,25 @@ class RecoveryMemoryScenarioTest {
     sockets.forEach(SocketClient::close);
     cluster.checkFinalState();
     assertThat(answers).allMatch(cluster::isInBucket);
+  }
+
+  /** Leaves the bucket in an outage. */
+  private List<SocketClient> writeBacklogs(int nodeCount) {
+    List<SocketClient> sockets = connectSockets(OBJECTS_PER_NODE * nodeCount);
+    writeToAll(sockets);
+    cluster.startBucketOutage();
+    cluster.runFor(Duration.ofSeconds(5));
+    for (int count = 0; count < WRITE_COUNT; count++) {
+      writeToAll(sockets);
+      cluster.runFor(Duration.ofMillis(100));
+    }
+    return sockets;
+  }
+
+  private long sumTraffic(String kind) {
+    return cluster.getNodes().stream()
+        .mapToLong(node -> node.getTraffic().getCounts().getOrDefault(kind, 0L))
+        .sum();
   }
 
   private void startNodes(int nodeCount, long budgetBytes) {

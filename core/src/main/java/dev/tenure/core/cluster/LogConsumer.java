@@ -16,9 +16,10 @@ public interface LogConsumer {
 
   /**
    * Runs {@code onDone} once no head of {@code objects} both leads to {@code incarnation} and lacks
-   * a record of its tail.
+   * a record of its tail. After {@code control} is cancelled, it may never run.
    */
-  void drainObjects(IncarnationId incarnation, List<LoggedObject> objects, Runnable onDone);
+  void drainObjects(
+      IncarnationId incarnation, List<LoggedObject> objects, DrainControl control, Runnable onDone);
 
   /**
    * Runs {@code onDone} once {@code heir} inherits no further object of {@code log}, and has stored

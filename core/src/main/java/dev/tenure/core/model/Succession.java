@@ -5,6 +5,7 @@ import dev.tenure.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -50,14 +51,14 @@ public record Succession(long epoch, List<Heir> heirs) {
     return heirs.stream().filter(heir -> !heir.isFinished).map(Heir::incarnation).toList();
   }
 
-  public Succession finishHeir(IncarnationId finished) {
+  public Succession finishHeirs(Set<IncarnationId> finished) {
     return new Succession(
         epoch,
         heirs.stream()
             .map(
                 heir ->
-                    heir.incarnation.equals(finished)
-                        ? new Heir(finished, heir.diskId, true)
+                    finished.contains(heir.incarnation)
+                        ? new Heir(heir.incarnation, heir.diskId, true)
                         : heir)
             .toList());
   }

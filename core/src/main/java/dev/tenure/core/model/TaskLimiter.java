@@ -37,6 +37,10 @@ public final class TaskLimiter {
     startTasks();
   }
 
+  public boolean hasWaitingTasks() {
+    return !waitingTasks.isEmpty();
+  }
+
   /** Drops the tasks that have not started. */
   public void clear() {
     waitingTasks.clear();

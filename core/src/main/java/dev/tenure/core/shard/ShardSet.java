@@ -2,6 +2,7 @@ package dev.tenure.core.shard;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.cluster.ClusterListener;
+import dev.tenure.core.cluster.DrainControl;
 import dev.tenure.core.cluster.LogConsumer;
 import dev.tenure.core.log.replication.OwnerLog;
 import dev.tenure.core.model.IncarnationId;
@@ -109,7 +110,11 @@ public final class ShardSet implements LogConsumer {
   }
 
   @Override
-  public void drainObjects(IncarnationId incarnation, List<LoggedObject> objects, Runnable onDone) {
+  public void drainObjects(
+      IncarnationId incarnation,
+      List<LoggedObject> objects,
+      DrainControl control,
+      Runnable onDone) {
     runOnAll(
         (shard, onDrained) ->
             shard
@@ -121,7 +126,9 @@ public final class ShardSet implements LogConsumer {
                             .filter(object -> shard.getContext().isOnShard(object.key()))
                             .toList(),
                     selected ->
-                        shard.getObjectHost().drainObjects(incarnation, selected, onDrained)),
+                        shard
+                            .getObjectHost()
+                            .drainObjects(incarnation, selected, control, onDrained)),
         onDone);
   }
 

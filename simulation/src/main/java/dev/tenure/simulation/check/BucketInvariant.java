@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -153,7 +154,7 @@ public final class BucketInvariant implements BucketStore.Observer {
     Succession expected = previous;
     for (IncarnationId heir : previous.listUnfinishedHeirs()) {
       if (!succession.listUnfinishedHeirs().contains(heir)) {
-        expected = expected.finishHeir(heir);
+        expected = expected.finishHeirs(Set.of(heir));
       }
     }
     return expected.equals(succession);

@@ -3,6 +3,7 @@ package dev.tenure.simulation.actor;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.core.cluster.DrainControl;
 import dev.tenure.core.cluster.LogConsumer;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
@@ -31,7 +32,8 @@ class SlowDrainTest {
                 slow.getCore()
                     .getShard(FIRST)
                     .getObjectHost()
-                    .drainObjects(log, List.of(logged), () -> isDone.set(true)));
+                    .drainObjects(
+                        log, List.of(logged), new DrainControl(), () -> isDone.set(true)));
     objects.runFor(objects.fleet.getConfig().activation().drainDelay().plusNanos(50_000));
     Runnable resume = slow.suspend(false);
 

@@ -3,7 +3,10 @@ package dev.tenure.simulation.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.core.port.PeerNetwork.Lane;
 import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.port.FrameFaults;
+import dev.tenure.simulation.port.SimulatedNetwork;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -23,6 +26,70 @@ class TailServerScenarioTest {
   void raisesTheFloorOnceNoFollowerHasTheStartOfTheLog() {
     assertThat(countFailoverEvents(2, false, "closed_log_read")).isPositive();
     assertThat(countFailoverEvents(2, true, "closed_log_read")).isZero();
+  }
+
+  @Test
+  void asksAServerAgainAfterATimeout() {
+    var notes = new NoteFleet(8);
+    List<ObjectId> ids = killOwnerOfTails(notes, 200);
+    var faults = new FrameFaults();
+    faults.blockedLane = Lane.BULK;
+    SimulatedNetwork network = notes.fleet.getNetwork();
+    notes.fleet.getNodes().forEach(node -> network.setFrameFaults(node.getIndex(), faults));
+
+    notes.fleet.runFor(Duration.ofMillis(500));
+    ids.forEach(id -> notes.submit(id, "GET", "key", "", null, _ -> {}));
+    notes.fleet.runFor(Duration.ofSeconds(7));
+    network.unblockLinks();
+
+    assertThat(ids).allMatch(id -> notes.get(id, "key").equals(id.name()));
+    assertThat(notes.getEventCount("closed_log_read")).isZero();
+  }
+
+  @Test
+  void readsSegmentsIfNoServerIsReachable() {
+    var notes = new NoteFleet(8);
+    List<ObjectId> ids = killOwnerOfTails(notes, 200);
+    var faults = new FrameFaults();
+    faults.blockedLane = Lane.BULK;
+    SimulatedNetwork network = notes.fleet.getNetwork();
+    notes.fleet.getNodes().forEach(node -> network.setFrameFaults(node.getIndex(), faults));
+
+    notes.fleet.runFor(Duration.ofMillis(500));
+    ids.forEach(id -> notes.submit(id, "GET", "key", "", null, _ -> {}));
+
+    notes.fleet.runUntil(
+        "a log is read", () -> notes.getEventCount("closed_log_read") > 0, Duration.ofSeconds(20));
+  }
+
+  @Test
+  void noStandbyRepeatsASlowDrain() {
+    var notes = new NoteFleet(8);
+    List<ObjectId> ids = killOwnerOfTails(notes, 1600);
+    notes.fleet.getNodes().forEach(node -> node.getTraffic().resetCounts());
+    notes.fleet.getNodes().forEach(node -> node.getBucketFaults().addedOneWayNanos = 200_000_000);
+
+    notes.fleet.runUntil(
+        "the log is drained", () -> notes.getEventCount("log_drained") == 1, NoteFleet.TIMEOUT);
+
+    assertThat(notes.fleet.getNodes())
+        .filteredOn(
+            node ->
+                node.getTraffic().getBucketRequestCounts().getOrDefault("GET heads", 0L)
+                    > ids.size() / 4)
+        .hasSize(1);
+  }
+
+  /** Returns the objects of the node that was killed, each of which has a tail. */
+  private static List<ObjectId> killOwnerOfTails(NoteFleet notes, int objectCount) {
+    notes.put(NoteFleet.getId(0), "key", "");
+    SimulatedNode owner = notes.findOwner(NoteFleet.getId(0));
+    List<ObjectId> ids = IntStream.range(0, objectCount).mapToObj(NoteFleet::getId).toList();
+    ids.forEach(id -> notes.put(id, "key", id.name()));
+    List<ObjectId> ownedIds = ids.stream().filter(id -> notes.findOwner(id) == owner).toList();
+    notes.fleet.runFor(Duration.ofSeconds(5));
+    owner.kill();
+    return ownedIds;
   }
 
   private static long countFailoverEvents(

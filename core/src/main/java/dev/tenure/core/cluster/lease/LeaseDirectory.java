@@ -8,6 +8,7 @@ import dev.tenure.core.peer.Service;
 import dev.tenure.core.port.Bucket.Found;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.PeerNetwork.Lane;
+import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.MalformedDataException;
 import java.util.ArrayList;
@@ -53,16 +54,35 @@ public final class LeaseDirectory {
     }
   }
 
+  public interface ReportListener {
+    /** {@code lease} is the sender's version, which may be outdated. */
+    void handleReport(Peer sender, Lease lease, LeaseReport report);
+  }
+
   private final ClusterContext context;
+  private final List<ReportListener> reportListeners = new ArrayList<>();
   private final Map<IncarnationId, Observation> observations = new LinkedHashMap<>(16, 0.75f, true);
   private final Map<IncarnationId, List<Consumer<StoredLease>>> readers = new LinkedHashMap<>();
   private final List<Consumer<Lease>> stateListeners = new ArrayList<>();
 
   public LeaseDirectory(ClusterContext context) {
     this.context = context;
-    context
-        .messenger()
-        .register(Service.LEASE_NOTICE, (_, message) -> observe(StoredLease.read(message)));
+    context.messenger().register(Service.LEASE_NOTICE, this::handleNotice);
+  }
+
+  private void handleNotice(Peer sender, ByteReader message) {
+    StoredLease stored = StoredLease.read(message);
+    if (message.hasRemaining()) {
+      LeaseReport report = LeaseReport.read(message);
+      observeIfNewer(stored);
+      reportListeners.forEach(listener -> listener.handleReport(sender, stored.lease(), report));
+    } else {
+      observe(stored);
+    }
+  }
+
+  public void addReportListener(ReportListener listener) {
+    reportListeners.add(listener);
   }
 
   /** {@code listener} runs when a lease is first seen in a state after ACTIVE. */
@@ -111,6 +131,17 @@ public final class LeaseDirectory {
       stateListeners.forEach(listener -> listener.accept(lease));
     }
     return stored;
+  }
+
+  /**
+   * Records a version from a message that repeats. That is no evidence that the lease is unchanged,
+   * so it must not postpone the next read.
+   */
+  public void observeIfNewer(StoredLease stored) {
+    Observation known = find(stored.lease().incarnation());
+    if (known == null || known.getLease().counter() < stored.lease().counter()) {
+      observe(stored);
+    }
   }
 
   /** Reads a lease, or joins a read that is in flight. */
@@ -184,6 +215,11 @@ public final class LeaseDirectory {
     context
         .messenger()
         .multicast(peers, Lane.INTERACTIVE, Service.LEASE_NOTICE, stored.write(new ByteWriter()));
+  }
+
+  public void sendReport(StoredLease stored, LeaseReport report, Iterable<Peer> peers) {
+    ByteWriter notice = report.write(stored.write(new ByteWriter()));
+    context.messenger().multicast(peers, Lane.INTERACTIVE, Service.LEASE_NOTICE, notice);
   }
 
   private void decode(

@@ -11,8 +11,10 @@ import dev.tenure.core.model.Peer;
 import dev.tenure.core.peer.Service;
 import dev.tenure.core.port.PeerNetwork.Lane;
 import dev.tenure.wire.ByteReader;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -22,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Seals the ensemble of a revoked log, and gathers the entries that may not be in the bucket. The
  * transfers pause after each disk's first page until the recovery has its {@link TransferPermit},
- * and while a segment's worth is here, until the caller has uploaded it.
+ * and while a segment's worth is here, until the caller has uploaded it. The disks have the same
+ * entries, so one at a time supplies them.
  *
  * <p>Invariant: a disk's vote counts only once all of its entries are here or in the bucket, so
  * that losing the disk afterwards loses nothing. Thread: the log's loop.
@@ -30,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 final class CopyCollector {
   /** Applies to each page of a transfer, so it is a progress timeout. */
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** A disk whose page takes longer no longer keeps the others, or the permit, waiting. */
+  private static final long OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private enum Vote {
     PENDING,
@@ -56,13 +62,37 @@ final class CopyCollector {
     /** The process whose next page waits for the permit or for an upload. */
     @Nullable Peer pausedPeer;
 
+    /** The process from which a page after the first is in flight. */
+    @Nullable Peer pagePeer;
+
+    long pageRequestNanos;
+    boolean wasLastPageOverdue;
+
     Source(Peer formerPeer) {
       this.formerPeer = formerPeer;
     }
 
+    boolean isOverdue() {
+      return pagePeer != null && context.cluster().getNowNanos() - pageRequestNanos > OVERDUE_NANOS;
+    }
+
+    boolean isSupplying() {
+      return pagePeer != null && !isPageBehindGap && !isOverdue();
+    }
+
+    boolean isRemote() {
+      return !formerPeer.diskId().equals(context.cluster().localPeer().diskId());
+    }
+
+    void resumeTransfer() {
+      Peer peer = Objects.requireNonNull(pausedPeer);
+      pausedPeer = null;
+      request(peer, uploaded.offset(), /* isFirstPage= */ false);
+    }
+
     void requestIfPending() {
       // Another disk may have reported segments that leave nothing here to upload.
-      if (vote != Vote.COMPLETE && (pausedPeer == null || !needsUpload())) {
+      if (vote != Vote.COMPLETE && (pausedPeer == null || !(continuesLog() || hasSupplier()))) {
         pausedPeer = null;
         Peer current = context.membership().findCurrentProcess(formerPeer);
         // The listing may be older or newer than the lease, so both processes are asked.
@@ -77,6 +107,10 @@ final class CopyCollector {
     private void request(Peer peer, long minOffset, boolean isFirstPage) {
       long fromOffset = entries.findGap(Math.max(minOffset, uploaded.offset()));
       calledPeers.add(peer);
+      if (!isFirstPage) {
+        pagePeer = peer;
+        pageRequestNanos = context.cluster().getNowNanos();
+      }
       context
           .cluster()
           .messenger()
@@ -96,6 +130,10 @@ final class CopyCollector {
 
     private void handleReply(Peer peer, Optional<ByteReader> encoded) {
       calledPeers.remove(peer);
+      if (peer.equals(pagePeer)) {
+        wasLastPageOverdue = isOverdue() || encoded.isEmpty();
+        pagePeer = null;
+      }
       hasMorePages = false;
       if (encoded.isEmpty() || stopped) {
         failed = true;
@@ -104,12 +142,13 @@ final class CopyCollector {
       SealService.Reply reply = SealService.Reply.read(encoded.get());
       uploaded = uploaded.max(reply.uploaded());
       boolean hasEntries = !reply.run().entries().isEmpty();
+      hasSurvivor |= peer.equals(formerPeer);
       if (hasEntries) {
         mergePage(reply.run());
       }
       isPageBehindGap = entries.findGap(uploaded.offset()) < reply.run().startOffset();
       hasMorePages = hasEntries && reply.run().getEndOffset() < reply.endOffset();
-      if (hasMorePages && permit.isHeld() && !isFull()) {
+      if (hasMorePages && canRequestPage()) {
         request(peer, reply.run().getEndOffset(), /* isFirstPage= */ false);
         return;
       }
@@ -127,6 +166,9 @@ final class CopyCollector {
         context.cluster().events().recordEvent("seal_answer_unknown");
         vote = Vote.UNKNOWN;
       }
+      if (canRequestPage() && !hasQuorum()) {
+        resumeTransfers();
+      }
       onAnswer.run();
     }
   }
@@ -143,6 +185,8 @@ final class CopyCollector {
   private final List<Source> sources;
   private final EntryWindow entries;
   private LogPoint uploaded;
+  private long lastPageNanos;
+  private boolean hasSurvivor;
   private boolean stopped;
 
   CopyCollector(
@@ -154,6 +198,7 @@ final class CopyCollector {
     this.pageMemory = buffers.createReservation();
     this.revoked = revoked;
     this.onAnswer = onAnswer;
+    this.lastPageNanos = context.cluster().getNowNanos();
     this.uploaded = lease.uploaded();
     // Starting from the entries in this heap keeps the transfers short.
     this.entries =
@@ -174,7 +219,7 @@ final class CopyCollector {
 
   /** Whether a transfer waits for the upload of entries that continue the log. */
   boolean needsUpload() {
-    return isPaused() && continuesLog();
+    return isPaused() && continuesLog() && !hasSupplier();
   }
 
   /** Whether a transfer can go on once the recovery has its permit. */
@@ -186,6 +231,29 @@ final class CopyCollector {
   boolean holdsLargePages() {
     return continuesLog()
         && pageMemory.getByteCount() > (long) sources.size() * buffers.getFirstPageBytes();
+  }
+
+  /** Whether the transfers wait only for pages that are overdue. */
+  boolean isSupplyOverdue() {
+    return !hasSupplier() && sources.stream().anyMatch(Source::isOverdue);
+  }
+
+  /** Returns when a page last had new entries. */
+  long getLastPageNanos() {
+    return lastPageNanos;
+  }
+
+  /** Whether a process that the lease names has answered, rather than a later one on its disk. */
+  boolean hasSurvivor() {
+    return hasSurvivor;
+  }
+
+  private boolean hasSupplier() {
+    return sources.stream().anyMatch(Source::isSupplying);
+  }
+
+  private boolean canRequestPage() {
+    return permit.isHeld() && !isFull() && !hasSupplier();
   }
 
   private boolean isPaused() {
@@ -204,6 +272,9 @@ final class CopyCollector {
   private void mergePage(EntryRun page) {
     long previousWeight = entries.getWeight();
     entries.merge(page);
+    if (entries.getWeight() > previousWeight) {
+      lastPageNanos = context.cluster().getNowNanos();
+    }
     pageMemory.resizeTo(pageMemory.getByteCount() + entries.getWeight() - previousWeight);
   }
 
@@ -220,14 +291,19 @@ final class CopyCollector {
     pageMemory.resizeTo(Math.min(pageMemory.getByteCount(), entries.getWeight()));
   }
 
-  /** Requests at least one more page from each paused disk, which a segment's repair relies on. */
+  /**
+   * Requests at least one more page, which a segment's repair relies on: from the best paused disk
+   * that continues the log, or else from all paused ones.
+   */
   void resumeTransfers() {
-    for (Source source : sources) {
-      Peer peer = source.pausedPeer;
-      source.pausedPeer = null;
-      if (peer != null) {
-        source.request(peer, uploaded.offset(), /* isFirstPage= */ false);
-      }
+    List<Source> paused = sources.stream().filter(source -> source.pausedPeer != null).toList();
+    if (!hasSupplier()) {
+      paused.stream()
+          .filter(source -> !source.isPageBehindGap)
+          .min(
+              Comparator.comparing((Source source) -> source.wasLastPageOverdue)
+                  .thenComparing(Source::isRemote))
+          .ifPresentOrElse(Source::resumeTransfer, () -> paused.forEach(Source::resumeTransfer));
     }
   }
 

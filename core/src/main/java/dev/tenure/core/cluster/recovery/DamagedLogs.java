@@ -33,6 +33,11 @@ public final class DamagedLogs {
         .removeIf(failure -> failure.lease().incarnation().equals(incarnation));
   }
 
+  boolean isDamaged(IncarnationId incarnation) {
+    return failuresByReader.values().stream()
+        .anyMatch(failure -> failure.lease().incarnation().equals(incarnation));
+  }
+
   /** Returns the oldest failure of each log. */
   List<RecoveryStatus> listStatuses(long nowNanos) {
     var statuses = new LinkedHashMap<IncarnationId, RecoveryStatus>();

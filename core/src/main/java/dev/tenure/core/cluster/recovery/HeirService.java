@@ -4,46 +4,28 @@ import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.LogConsumer;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.lease.LeaseDirectory.Observation;
-import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.IncarnationId;
-import dev.tenure.core.model.Member;
-import dev.tenure.core.model.Peer;
-import dev.tenure.core.model.Succession;
 import dev.tenure.core.peer.Service;
-import dev.tenure.core.port.PeerNetwork.Lane;
 import dev.tenure.wire.ByteWriter;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects the heirs of the logs that this node closes, and finishes the successions in which it is
+ * Answers the offers of {@link HeirSelection}, and finishes the successions in which this node is
  * an heir (R22).
- *
- * <p>Invariant: only an incarnation that serves, and has just accepted an offer, is named. So an
- * heir's own recovery delays these objects only after a second failure.
  *
  * <p>Thread: the log's loop.
  */
 public final class HeirService {
-  /** A process that has just started on the owner's disk answers once it has joined the cluster. */
-  private static final long RESTART_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  /** About the time of the final segment's upload, beside which the offers run. */
-  private static final long OFFER_TIMEOUT_NANOS = ClusterContext.TICK_NANOS;
-
-  /** Each heir finishes with a CAS of the lease, and these conflict. */
-  private static final int MAX_HEIR_COUNT = 64;
-
   private final RecoveryContext context;
   private final ClusterContext cluster;
   private final LogConsumer consumer;
   private final BooleanSupplier isAvailable;
+  private final FinishRecorder finishes;
 
   /** The logs whose succession the current incarnation is finishing. */
   private final Set<IncarnationId> inheritedLogs = new HashSet<>();
@@ -60,13 +42,14 @@ public final class HeirService {
     this.cluster = context.cluster();
     this.consumer = consumer;
     this.isAvailable = isAvailable;
+    this.finishes = new FinishRecorder(context);
     cluster
         .messenger()
         .registerCall(
             Service.HEIR_OFFER,
             (_, request, reply) -> {
               trackLog.accept(new IncarnationId(request.readUuid()));
-              answerOffer(cluster.getNowNanos() + RESTART_TIMEOUT_NANOS, reply);
+              answerOffer(cluster.getNowNanos() + HeirSelection.OFFER_TIMEOUT_NANOS, reply);
             });
   }
 
@@ -80,70 +63,13 @@ public final class HeirService {
     inheritedLogs.clear();
   }
 
-  /**
-   * Reports the succession for the version that closes {@code revoked}: a later process on the
-   * owner's disk, which has the log and the images, or else all members that accept.
-   */
-  void selectHeirs(Lease revoked, Consumer<Succession> callback) {
-    Peer restarted = context.membership().findCurrentProcess(revoked.owner());
-    List<Peer> others =
-        context.membership().getActiveMembers().stream()
-            .map(Member::peer)
-            .filter(
-                peer ->
-                    !peer.diskId().equals(revoked.owner().diskId())
-                        && !context.detector().isLost(peer))
-            .toList();
-    if (revoked.owner().equals(cluster.localPeer())) {
-      // A clean shutdown has no objects left.
-      callback.accept(Succession.NONE);
-    } else if (!restarted.equals(revoked.owner())) {
-      sendOffers(revoked, List.of(restarted), RESTART_TIMEOUT_NANOS, callback);
-    } else {
-      sendOffers(
-          revoked,
-          others.size() <= MAX_HEIR_COUNT ? others : List.of(),
-          OFFER_TIMEOUT_NANOS,
-          callback);
-    }
-  }
-
-  private void sendOffers(
-      Lease revoked, List<Peer> peers, long timeoutNanos, Consumer<Succession> callback) {
-    var heirs = new ArrayList<Succession.Heir>();
-    Countdown.runAll(
-        peers,
-        (peer, onAnswered) ->
-            cluster
-                .messenger()
-                .call(
-                    peer,
-                    Lane.INTERACTIVE,
-                    Service.HEIR_OFFER,
-                    new ByteWriter().writeUuid(revoked.incarnation().value()),
-                    timeoutNanos,
-                    reply -> {
-                      if (reply.isPresent() && reply.get().hasRemaining()) {
-                        heirs.add(
-                            new Succession.Heir(
-                                new IncarnationId(reply.get().readUuid()), peer.diskId(), false));
-                      }
-                      onAnswered.run();
-                    }),
-        // A minority would get more than twice its share of the objects.
-        () ->
-            callback.accept(
-                heirs.isEmpty() || 2 * heirs.size() < peers.size()
-                    ? Succession.NONE
-                    : new Succession(cluster.scheduler().getWallMillis(), List.copyOf(heirs))));
-  }
-
+  /** An offer that expires before this node serves gets no answer, and is repeated. */
   private void answerOffer(long deadlineNanos, Consumer<ByteWriter> reply) {
-    if (!isAvailable.getAsBoolean() || cluster.getNowNanos() - deadlineNanos >= 0) {
+    if (!isAvailable.getAsBoolean()) {
       reply.accept(new ByteWriter(0));
     } else if (servingIncarnation != null) {
       reply.accept(new ByteWriter().writeUuid(servingIncarnation.value()));
-    } else {
+    } else if (cluster.getNowNanos() - deadlineNanos < 0) {
       cluster
           .scheduler()
           .schedule(ClusterContext.TICK_NANOS / 10, () -> answerOffer(deadlineNanos, reply));
@@ -159,9 +85,14 @@ public final class HeirService {
     List<IncarnationId> heirs = closed.getSuccession().listUnfinishedHeirs();
     IncarnationId local = servingIncarnation;
     if (local != null && heirs.contains(local)) {
-      if (inheritedLogs.add(closed.incarnation())) {
+      // The clients of a restarted node return only once it is ready, and after their backoff.
+      boolean expectsClients =
+          closed.owner().diskId().equals(cluster.localPeer().diskId())
+              && context.startupWindow().isOpen()
+              && isAvailable.getAsBoolean();
+      if (!expectsClients && inheritedLogs.add(closed.incarnation())) {
         consumer.finishInheritance(
-            closed.incarnation(), local, () -> recordFinish(closed.incarnation(), local));
+            closed.incarnation(), local, () -> finishes.recordFinish(closed, local));
       }
       return heirs;
     }
@@ -182,42 +113,5 @@ public final class HeirService {
 
   private void pollLease(IncarnationId heir) {
     context.leases().readIfOlderThan(heir, cluster.config().getRenewalIntervalNanos());
-  }
-
-  private void recordFinish(IncarnationId log, IncarnationId heir) {
-    context
-        .leases()
-        .read(
-            log,
-            current -> {
-              Lease lease = current.lease();
-              if (!lease.getSuccession().listUnfinishedHeirs().contains(heir)) {
-                return;
-              }
-              // The writer id stays, because it selects the node that drains first.
-              Lease next =
-                  lease.transitionTo(
-                      lease.state(),
-                      lease.writerId(),
-                      lease.closure(),
-                      lease.getSuccession().finishHeir(heir));
-              context
-                  .leases()
-                  .write(
-                      current,
-                      next,
-                      written -> {
-                        if (written.lease().equals(next)) {
-                          cluster.events().recordEvent("heir_finished");
-                          context.announceLease(written);
-                        } else {
-                          cluster
-                              .scheduler()
-                              .schedule(
-                                  cluster.random().nextLong(ClusterContext.TICK_NANOS),
-                                  () -> recordFinish(log, heir));
-                        }
-                      });
-            });
   }
 }

@@ -3,6 +3,7 @@ package dev.tenure.core.cluster.recovery;
 import dev.tenure.api.Position;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.cluster.ClusterContext;
+import dev.tenure.core.cluster.DrainControl;
 import dev.tenure.core.cluster.LogConsumer;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.lease.LeaseDirectory.Observation;
@@ -16,6 +17,7 @@ import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Succession.HeirLog;
 import dev.tenure.core.port.Bucket;
+import dev.tenure.core.port.Cancellable;
 import dev.tenure.wire.MalformedDataException;
 import java.util.List;
 import java.util.Map;
@@ -31,58 +33,108 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Invariant: the key of a recoverer's segment is never deleted (R9). Thread: the log's loop.
  */
-final class LogDrain {
+final class LogDrain implements Cancellable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogDrain.class);
   private static final int MAX_CONCURRENT_DELETES = 8;
 
   private final RecoveryContext context;
   private final ClusterContext cluster;
-  private final StoredLease closed;
-  private final Lease lease;
+  private final TailService tails;
+  private final LogConsumer consumer;
   private final Runnable onDone;
+  private final DrainControl control = new DrainControl();
+  private StoredLease closed;
+  private Lease lease;
+  private boolean isLoadingIndex;
+  private boolean isLeaseWritten;
+  private long stepCount;
+  private long lastStepNanos;
 
-  LogDrain(RecoveryContext context, StoredLease closed, Runnable onDone) {
+  LogDrain(
+      RecoveryContext context,
+      StoredLease closed,
+      TailService tails,
+      LogConsumer consumer,
+      Runnable onDone) {
     this.context = context;
     this.cluster = context.cluster();
     this.closed = closed;
     this.lease = closed.lease();
-    this.onDone = onDone;
+    this.tails = tails;
+    this.consumer = consumer;
+    this.onDone = unlessCancelled(onDone);
+    this.lastStepNanos = cluster.getNowNanos();
   }
 
-  void start(TailService tails, LogConsumer consumer) {
+  void start() {
     if (lease.state() == Lease.State.DRAINED) {
+      isLeaseWritten = true;
       deleteSegments();
-      return;
+    } else {
+      isLeaseWritten = false;
+      cluster.events().recordEvent("drain_started");
+      drainObjects(_ -> true, Long.MIN_VALUE, this::markDrained);
     }
-    drainObjects(tails, consumer, _ -> true, Long.MIN_VALUE, () -> markDrained(tails, consumer));
+  }
+
+  /** Starts no further object or deletion, and drops the callback. */
+  @Override
+  public void cancel() {
+    control.cancel();
+  }
+
+  /** Whether the objects are done, and the write of DRAINED has been sent or is not needed. */
+  boolean isLeaseWritten() {
+    return isLeaseWritten;
+  }
+
+  /** Whether it has recently taken a step, or only yields to more urgent requests. */
+  boolean isAdvancing() {
+    long nowNanos = cluster.getNowNanos();
+    long count =
+        control.getStepCount() + (isLoadingIndex ? context.buffers().getScannedSegmentCount() : 0);
+    if (count != stepCount) {
+      stepCount = count;
+      lastStepNanos = nowNanos;
+    }
+    return !context.isInOutage()
+        && !context.damagedLogs().isDamaged(lease.incarnation())
+        && (nowNanos - lastStepNanos < 2 * cluster.config().getRenewalIntervalNanos()
+            || cluster.cleanupBucket().isCongested());
+  }
+
+  private Runnable unlessCancelled(Runnable step) {
+    return () -> {
+      if (!control.isCancelled()) {
+        step.run();
+      }
+    };
   }
 
   /** Drains the objects that none of {@code openHeirs} may run, and leaves the lease CLOSED. */
-  void drainBeside(List<IncarnationId> openHeirs, TailService tails, LogConsumer consumer) {
+  void drainBeside(List<IncarnationId> openHeirs) {
     Predicate<ObjectKey> isSelected =
         key -> {
           HeirLog heirLog = lease.getSuccession().findHeirLog(key, 0);
           return heirLog == null || !openHeirs.contains(heirLog.incarnation());
         };
-    drainObjects(tails, consumer, isSelected, Long.MIN_VALUE, onDone);
+    drainObjects(isSelected, Long.MIN_VALUE, onDone);
   }
 
   /** Drains the objects from {@code firstHash} on, one loaded part of the log at a time. */
-  private void drainObjects(
-      TailService tails,
-      LogConsumer consumer,
-      Predicate<ObjectKey> isSelected,
-      long firstHash,
-      Runnable onDrained) {
+  private void drainObjects(Predicate<ObjectKey> isSelected, long firstHash, Runnable onDrained) {
+    isLoadingIndex = true;
     tails.loadIndex(
         lease,
         firstHash,
         loaded -> {
           long lastHash = loaded.lastHash();
+          isLoadingIndex = false;
           Runnable next =
-              lastHash == Long.MAX_VALUE
-                  ? onDrained
-                  : () -> drainObjects(tails, consumer, isSelected, lastHash + 1, onDrained);
+              unlessCancelled(
+                  lastHash == Long.MAX_VALUE
+                      ? onDrained
+                      : () -> drainObjects(isSelected, lastHash + 1, onDrained));
           cluster
               .scheduler()
               .runInBackground(
@@ -103,13 +155,14 @@ final class LogDrain {
                     if (objects.isEmpty()) {
                       next.run();
                     } else {
-                      consumer.drainObjects(lease.incarnation(), objects, next);
+                      consumer.drainObjects(lease.incarnation(), objects, control, next);
                     }
                   });
         });
   }
 
-  private void markDrained(TailService tails, LogConsumer consumer) {
+  private void markDrained() {
+    isLeaseWritten = true;
     Lease drained =
         lease.transitionTo(Lease.State.DRAINED, cluster.localPeer().processId(), lease.closure());
     context
@@ -123,7 +176,9 @@ final class LogDrain {
                 context.announceLease(current);
               }
               // The lease is still CLOSED if an operator has lowered its end.
-              new LogDrain(context, current, onDone).start(tails, consumer);
+              closed = current;
+              lease = current.lease();
+              unlessCancelled(this::start).run();
             });
   }
 
@@ -141,8 +196,13 @@ final class LogDrain {
                         .filter(key -> key.compareTo(fenceKey) < 0)
                         .toList(),
                     MAX_CONCURRENT_DELETES,
-                    cluster.cleanupBucket()::delete,
+                    this::deleteSegment,
                     () -> emptyFences(closure)));
+  }
+
+  private void deleteSegment(String key, Runnable onDeleted) {
+    control.recordStep();
+    unlessCancelled(() -> cluster.cleanupBucket().delete(key, onDeleted)).run();
   }
 
   private void emptyFences(Lease.Closure closure) {
@@ -175,6 +235,10 @@ final class LogDrain {
   }
 
   private void readFence(long slot, Runnable onEmptied) {
+    if (control.isCancelled()) {
+      return;
+    }
+    control.recordStep();
     String key = Segment.getKey(lease.incarnation(), slot);
     context
         .buffers()

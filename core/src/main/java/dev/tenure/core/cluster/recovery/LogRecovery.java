@@ -4,12 +4,14 @@ import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.lease.LeaseDirectory;
 import dev.tenure.core.cluster.lease.StoredLease;
+import dev.tenure.core.log.LogPoint;
 import dev.tenure.core.model.Peer;
-import dev.tenure.core.model.Pending;
 import dev.tenure.core.model.Succession;
 import dev.tenure.core.model.Verdict;
 import dev.tenure.core.port.Cancellable;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +25,9 @@ import org.slf4j.LoggerFactory;
 final class LogRecovery implements Cancellable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
 
+  /** A full segment at a node's share of a busy bucket takes a few seconds. */
+  private static final long TRANSFER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final RecoveryContext context;
   private final ClusterContext cluster;
   private final StoredLease revoked;
@@ -31,10 +36,9 @@ final class LogRecovery implements Cancellable {
   private final MissingDiskSearch diskSearch;
   private final SlotFence fence;
   private final TransferPermit permit;
-  private final HeirService heirs;
 
   /** Selected beside the upload of the final segment. */
-  private final Pending<Succession> succession = new Pending<>();
+  private @Nullable HeirSelection selection;
 
   private final long startNanos;
   private final LeaseDirectory.Observation observation;
@@ -42,13 +46,12 @@ final class LogRecovery implements Cancellable {
   private long lastTickNanos;
   private int tickCount;
   private boolean isUploadingPart;
-  private boolean isSelectingHeirs;
+  private long lastStepNanos;
   private boolean collecting = true;
   private boolean cancelled;
   private boolean readingAbandonedDisks;
 
-  LogRecovery(RecoveryContext context, HeirService heirs, LeaseDirectory.Observation observation) {
-    this.heirs = heirs;
+  LogRecovery(RecoveryContext context, LeaseDirectory.Observation observation) {
     this.context = context;
     this.cluster = context.cluster();
     this.revoked = observation.stored();
@@ -63,10 +66,11 @@ final class LogRecovery implements Cancellable {
             lease.incarnation(),
             collector.getEntries(),
             permit,
-            collector::handleUploaded,
+            this::handlePassed,
             this::handleFenced);
     this.startNanos = cluster.getNowNanos();
     this.lastTickNanos = startNanos;
+    this.lastStepNanos = startNanos;
   }
 
   void start() {
@@ -82,6 +86,37 @@ final class LogRecovery implements Cancellable {
     collector.close();
     diskSearch.cancel();
     fence.cancel();
+    if (selection != null) {
+      selection.cancel();
+    }
+  }
+
+  /** Whether a standby would only repeat this attempt's work. */
+  boolean isAdvancing() {
+    long timeoutNanos =
+        permit.isHeld() || cluster.recoveryBucket().isCongested()
+            ? TRANSFER_TIMEOUT_NANOS
+            : cluster.config().suspicionTimeout().toNanos() / 2;
+    return !context.isInOutage()
+        && !isWaitingForDisks()
+        && !permit.isAwaited()
+        && fence.getDamage() == null
+        && (getStallNanos() < timeoutNanos || (selection != null && !selection.isComplete()));
+  }
+
+  /** Whether another recovery waits for the permit, and this one has not advanced for so long. */
+  boolean isBlockingPermit(long timeoutNanos) {
+    return permit.isContended() && getStallNanos() > timeoutNanos;
+  }
+
+  private long getStallNanos() {
+    long nowNanos = cluster.getNowNanos();
+    return Math.min(nowNanos - lastStepNanos, nowNanos - collector.getLastPageNanos());
+  }
+
+  private void handlePassed(LogPoint end) {
+    lastStepNanos = cluster.getNowNanos();
+    collector.handleUploaded(end);
   }
 
   RecoveryStatus getStatus() {
@@ -94,10 +129,17 @@ final class LogRecovery implements Cancellable {
   }
 
   void tick() {
+    long nowNanos = cluster.getNowNanos();
+    if (permit.isAwaited() || context.isInOutage()) {
+      lastStepNanos = nowNanos;
+    }
+    if (collecting && !isUploadingPart && permit.isHeld() && collector.isSupplyOverdue()) {
+      releaseBuffers();
+    }
+    advanceFence();
     if (!collecting) {
       return;
     }
-    long nowNanos = cluster.getNowNanos();
     if (!diskSearch.isAuthorizationPending()) {
       graceUsedNanos +=
           Math.min(nowNanos - lastTickNanos, context.bucketWorkingNanos().getAsLong());
@@ -150,6 +192,14 @@ final class LogRecovery implements Cancellable {
         });
   }
 
+  private void releaseBuffers() {
+    if (collector.holdsLargePages()) {
+      uploadPart();
+    } else {
+      permit.release();
+    }
+  }
+
   private void declarePossibleLoss() {
     fenceSlots(Verdict.POSSIBLE_LOSS);
   }
@@ -189,20 +239,26 @@ final class LogRecovery implements Cancellable {
 
   private void fenceSlots(Verdict verdict) {
     stopCollecting();
-    if (verdict == Verdict.COMPLETE && lease.succession() != null) {
-      isSelectingHeirs = true;
-      heirs.selectHeirs(lease, succession::complete);
+    if (verdict == Verdict.COMPLETE) {
+      selection = selectHeirs();
     }
     fence.endLog(collector.getUploaded(), verdict);
+  }
+
+  /** If no process of the ensemble has survived, the owner's machine is probably starting too. */
+  private HeirSelection selectHeirs() {
+    return new HeirSelection(
+            context, lease, () -> context.startupWindow().isOpen() && !collector.hasSurvivor())
+        .start();
   }
 
   private void handleFenced(Lease.Closure closure) {
     stopCollecting();
     if (closure.verdict() == Verdict.COMPLETE) {
-      if (!isSelectingHeirs) {
-        succession.complete(Succession.NONE);
+      if (selection == null || selection.isStale()) {
+        selection = selectHeirs();
       }
-      succession.await(selected -> closeLease(revoked, closure, selected));
+      selection.await(selected -> closeLease(revoked, closure, selected));
       return;
     }
     // A late recoverer can fill a slot that a drain has emptied. Only a lease that is still REVOKED
@@ -234,6 +290,7 @@ final class LogRecovery implements Cancellable {
     if (cancelled) {
       return;
     }
+    lastStepNanos = cluster.getNowNanos();
     Lease closed =
         expected
             .lease()

@@ -30,6 +30,7 @@ public final class RecoveryBuffers {
   private final ClusterContext cluster;
   private final TaskLimiter transfers;
   private final TaskLimiter drainReads = new TaskLimiter(1);
+  private long scannedSegmentCount;
 
   public RecoveryBuffers(ClusterContext cluster) {
     this.cluster = cluster;
@@ -62,6 +63,11 @@ public final class RecoveryBuffers {
     drainReads.submit(read);
   }
 
+  /** Returns how many segments this node's scans have delivered. */
+  long getScannedSegmentCount() {
+    return scannedSegmentCount;
+  }
+
   SegmentScan createScan(
       IncarnationId incarnation,
       LogPoint start,
@@ -75,7 +81,13 @@ public final class RecoveryBuffers {
         new SegmentScan.Buffers(
             cluster.config().heapLogBytes() / READ_AHEADS_PER_HEAP_LOG,
             createReservation()::resizeTo),
-        preparer,
+        segment -> {
+          BooleanSupplier visit = preparer.apply(segment);
+          return () -> {
+            scannedSegmentCount++;
+            return visit.getAsBoolean();
+          };
+        },
         onEnd);
   }
 }

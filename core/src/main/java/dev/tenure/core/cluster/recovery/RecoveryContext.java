@@ -30,8 +30,14 @@ public record RecoveryContext(
     CopyStore copies,
     DamagedLogs damagedLogs,
     RecoveryBuffers buffers,
+    StartupWindow startupWindow,
     LongSupplier bucketWorkingNanos) {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryContext.class);
+
+  boolean isInOutage() {
+    return cluster.recoveryBucket().getWriteProgress().isOutage()
+        || cluster.recoveryBucket().getReadProgress().isOutage();
+  }
 
   /** Returns the last known end of a closed log. An operator lowers it to a damaged segment. */
   long getEndOffset(Lease closed) {
@@ -74,6 +80,14 @@ public record RecoveryContext(
             .formatted(Segment.getPrefix(closed.incarnation()), closed.getClosure().endOffset());
   }
 
+  /** Returns the processes that the lease names, and the later ones on their disks. */
+  List<Peer> listEnsembleProcesses(Lease lease) {
+    return lease.ensemble().stream()
+        .flatMap(copy -> Stream.of(copy.peer(), membership.findCurrentProcess(copy.peer())))
+        .distinct()
+        .toList();
+  }
+
   /**
    * Announces a version after ACTIVE that this node has written. The ensemble hears first, and the
    * other members after the deferred seal requests, on the connections that forwarding keeps open.
@@ -81,11 +95,7 @@ public record RecoveryContext(
    */
   void announceLease(StoredLease stored) {
     Lease lease = stored.lease();
-    List<Peer> ensemble =
-        lease.ensemble().stream()
-            .flatMap(copy -> Stream.of(copy.peer(), membership.findCurrentProcess(copy.peer())))
-            .distinct()
-            .toList();
+    List<Peer> ensemble = listEnsembleProcesses(lease);
     leases.announce(stored, ensemble);
     if (lease.state() != Lease.State.DRAINED) {
       List<Peer> others =

@@ -6,6 +6,7 @@ import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.LogConsumer;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.lease.LeaseDirectory.Observation;
+import dev.tenure.core.cluster.lease.LeaseReport;
 import dev.tenure.core.log.LogPoint;
 import dev.tenure.core.log.TailPage;
 import dev.tenure.core.log.journal.LogCopy;
@@ -72,6 +73,7 @@ public final class RecoveryCoordinator {
                     new ByteWriter()
                         .writeBoolean(confirmLoss(new IncarnationId(request.readUuid())))));
     context.leases().addStateListener(this::handleLeaseState);
+    context.leases().addReportListener(this::handleReport);
   }
 
   /** Names the one incarnation of this disk that is not revoked, or null for none. */
@@ -174,6 +176,7 @@ public final class RecoveryCoordinator {
   }
 
   public void tick() {
+    context.startupWindow().recordMembers(context.membership().getActiveMembers());
     listForeignCopies()
         .forEach(copy -> track(copy.getIncarnation()).keepTracking(ClusterContext.TICK_NANOS));
     trackSuccessors();
@@ -259,6 +262,13 @@ public final class RecoveryCoordinator {
     if (log != null) {
       // The writer of the lease announces it first.
       cluster.scheduler().defer(log::advance);
+    }
+  }
+
+  private void handleReport(Peer sender, Lease lease, LeaseReport report) {
+    TrackedLog log = logs.get(lease.incarnation());
+    if (log != null && report instanceof LeaseReport.Progress) {
+      log.handleProgress(sender, lease);
     }
   }
 

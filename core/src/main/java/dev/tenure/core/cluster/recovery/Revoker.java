@@ -78,6 +78,15 @@ final class Revoker {
     }
   }
 
+  /** An owner that has resigned may win the revocation, and be unable to reach its followers. */
+  void handleRevoked(StoredLease revoked) {
+    close();
+    Lease lease = revoked.lease();
+    if (hasOwnerResigned && lease.writerId().equals(owner.processId())) {
+      context.leases().announce(revoked, context.listEnsembleProcesses(lease));
+    }
+  }
+
   /** A revocation in flight continues, so that its writer still tells the others. */
   void close() {
     closed = true;

@@ -1,7 +1,6 @@
 package dev.tenure.core.cluster.recovery;
 
 import dev.tenure.core.cluster.lease.Lease;
-import dev.tenure.core.cluster.lease.LeaseDirectory.Observation;
 import dev.tenure.core.cluster.lease.StoredLease;
 import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.log.LogPoint;
@@ -80,12 +79,8 @@ final class SealService {
     if (lease.state() == Lease.State.ACTIVE) {
       throw new MalformedDataException("seal of active lease " + lease.incarnation());
     }
-    // This stops the owner first, if it is this process. A repeated request is no evidence that
-    // the lease is unchanged, so it must not postpone the next read.
-    Observation known = context.leases().find(lease.incarnation());
-    if (known == null || known.getLease().counter() < lease.counter()) {
-      context.leases().observe(revoked);
-    }
+    // This stops the owner first, if it is this process.
+    context.leases().observeIfNewer(revoked);
     context.copies().seal(lease.incarnation());
     List<LogCopy> copies = context.copies().getCopies(lease.incarnation());
     LogPoint uploaded =

@@ -17,15 +17,12 @@ import dev.tenure.core.port.PeerNetwork.Lane;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /**
  * Gives objects their tails of closed logs: from this node's copy, else from a member of the
@@ -37,6 +34,11 @@ final class TailService {
   private static final int MAX_PAGE_BYTES = 2 << 20;
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long LOADING_REPLY_NANOS = CALL_TIMEOUT_NANOS / 4;
+  private static final long RETRY_DELAY_NANOS = CALL_TIMEOUT_NANOS / 4;
+  private static final int MAX_TIMEOUT_DOUBLINGS = 2;
+
+  /** Ends the calls for a page that always fails, while its server answers those for others. */
+  private static final int MAX_FAILURE_COUNT = 30;
 
   private enum PageKind {
     RECORDS,
@@ -57,8 +59,7 @@ final class TailService {
   private final IndexFiles files;
   private final ScanCache scanCache;
   private final TailScanner scanner;
-  private final Map<IncarnationId, Set<Peer>> failedServers = new HashMap<>();
-  private final Map<IncarnationId, Set<Peer>> incompleteServers = new HashMap<>();
+  private final Map<IncarnationId, TailServers> serversByLog = new HashMap<>();
   private final Map<IncarnationId, Boolean> isCopyCompleteByLog = new HashMap<>();
 
   TailService(RecoveryContext context, CopyIndexer indexer, IndexFiles files) {
@@ -178,8 +179,7 @@ final class TailService {
 
   void handleDrained(IncarnationId incarnation) {
     scanner.handleDrained(incarnation);
-    failedServers.remove(incarnation);
-    incompleteServers.remove(incarnation);
+    serversByLog.remove(incarnation);
     isCopyCompleteByLog.remove(incarnation);
     TailSource log = closedLogs.remove(incarnation);
     if (log != null) {
@@ -288,6 +288,8 @@ final class TailService {
     private final Lease lease;
     private final PageRequest request;
     private final Consumer<TailPage> callback;
+    private int failureCount;
+    private boolean hasWaited;
 
     PageFetch(Lease lease, PageRequest request, Consumer<TailPage> callback) {
       this.lease = lease;
@@ -300,7 +302,10 @@ final class TailService {
         scanPage();
         return;
       }
-      Optional<Peer> server = chooseServer();
+      Optional<Peer> server =
+          canServeQuickly(lease) || failureCount >= MAX_FAILURE_COUNT
+              ? Optional.empty()
+              : getServers().chooseServer(lease, request.key());
       if (server.isEmpty()) {
         loadIndex(
             lease,
@@ -315,27 +320,44 @@ final class TailService {
                     this::requestPage));
         return;
       }
+      if (getServers().isFailing(server.get()) && !hasWaited) {
+        hasWaited = true;
+        cluster.scheduler().schedule(RETRY_DELAY_NANOS, this::requestPage);
+      } else {
+        hasWaited = false;
+        callServer(server.get());
+      }
+    }
+
+    /** The timeout doubles after each failure, so that a slow server's work is not discarded. */
+    private void callServer(Peer server) {
       cluster
           .messenger()
           .call(
-              server.get(),
+              server,
               Lane.BULK,
               Service.READ_TAIL,
               request
                   .encode()
-                  .writeBoolean(isIncomplete(server.get()))
+                  .writeBoolean(getServers().isIncomplete(server))
                   .writeBoolean(isComplete(lease)),
-              CALL_TIMEOUT_NANOS,
+              CALL_TIMEOUT_NANOS << Math.min(failureCount, MAX_TIMEOUT_DOUBLINGS),
               page -> {
                 if (page.isPresent()) {
-                  handlePage(server.get(), page.get());
+                  handlePage(server, page.get());
                 } else {
-                  failedServers
-                      .computeIfAbsent(lease.incarnation(), _ -> new HashSet<>())
-                      .add(server.get());
+                  failureCount++;
+                  getServers().recordFailure(server);
                   requestPage();
                 }
               });
+    }
+
+    /** Nothing is kept for a drained log. */
+    private TailServers getServers() {
+      return isDrained(lease)
+          ? new TailServers(context)
+          : serversByLog.computeIfAbsent(lease.incarnation(), _ -> new TailServers(context));
     }
 
     private void scanPage() {
@@ -343,12 +365,13 @@ final class TailService {
     }
 
     private void handlePage(Peer server, ByteReader page) {
+      getServers().recordReply(server);
       switch (page.readEnum(PageKind.values())) {
         case RECORDS -> callback.accept(TailPage.read(page));
         case LOADING -> requestPage();
         case INCOMPLETE -> {
           cluster.events().recordEvent("tail_server_incomplete");
-          incompleteServers.computeIfAbsent(lease.incarnation(), _ -> new HashSet<>()).add(server);
+          getServers().recordIncomplete(server);
           requestPage();
         }
         case OVERSIZED -> scanPage();
@@ -359,36 +382,6 @@ final class TailService {
                     lease.incarnation(),
                     current -> new PageFetch(current.lease(), request, callback).requestPage());
       }
-    }
-
-    /**
-     * Spreads the objects over the followers, which have just sealed, preferring those with a
-     * complete copy, and asks the owner last. An empty result means this node.
-     */
-    private Optional<Peer> chooseServer() {
-      if (canServeQuickly(lease)) {
-        return Optional.empty();
-      }
-      Set<Peer> failed = failedServers.getOrDefault(lease.incarnation(), Set.of());
-      List<Peer> servers =
-          lease.ensemble().stream()
-              .map(copy -> context.membership().findCurrentProcess(copy.peer()))
-              .filter(peer -> !failed.contains(peer))
-              .toList();
-      List<Peer> followers = servers.stream().filter(peer -> !peer.equals(lease.owner())).toList();
-      List<Peer> complete = followers.stream().filter(peer -> !isIncomplete(peer)).toList();
-      return Stream.of(complete, followers, servers)
-          .filter(candidates -> !candidates.isEmpty())
-          .findFirst()
-          .map(
-              candidates ->
-                  candidates.get(Math.floorMod(request.key().hashCode(), candidates.size())))
-          .filter(peer -> !peer.equals(cluster.localPeer()));
-    }
-
-    private boolean isIncomplete(Peer server) {
-      return server.equals(cluster.localPeer())
-          || incompleteServers.getOrDefault(lease.incarnation(), Set.of()).contains(server);
     }
   }
 }

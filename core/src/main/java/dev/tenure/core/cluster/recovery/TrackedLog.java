@@ -11,13 +11,13 @@ import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Peer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * This node's duties toward one other incarnation, by the state of its lease: revoke it, recover
- * it, drain it, and dispose of the copies. The node that wrote the lease last takes the next step
- * at once, and the others only if it does not.
+ * it, drain it, and dispose of the copies. A {@link WorkerElection} decides when.
  *
  * <p>Invariant: a copy loses entries only if the lease lists them as uploaded, or after its salvage
  * (R11). Thread: the log's loop.
@@ -25,10 +25,11 @@ import org.jspecify.annotations.Nullable;
 final class TrackedLog {
   private static final long URGENT_POLL_NANOS = 2 * ClusterContext.TICK_NANOS;
 
-  /** The members whose standby delays fall into one delay's length. */
-  private static final int MEMBERS_PER_STANDBY_DELAY = 4;
-
-  private static final int MAX_STANDBY_SPREAD = 20;
+  /**
+   * A recovery that blocks the permit for this long pauses for twice as long. The timeout then
+   * doubles, so that a slow transfer ends all the same.
+   */
+  private static final long FIRST_PERMIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private enum Step {
     PENDING,
@@ -44,15 +45,19 @@ final class TrackedLog {
   private final LogConsumer consumer;
   private final List<Consumer<Cluster.Resolution>> waiters = new ArrayList<>();
 
-  /** Between 0 and 1: this node's position among those that stand by. */
-  private final double standbyFraction;
+  private final WorkerElection election;
 
   private @Nullable Revoker revoker;
   private @Nullable LogRecovery recovery;
-  private Step drain = Step.PENDING;
+  private @Nullable LogDrain drain;
+  private boolean isDrainRecent;
+  private boolean hasYieldedRecovery;
+  private boolean hasYieldedDrain;
+  private long permitTimeoutNanos = FIRST_PERMIT_TIMEOUT_NANOS;
   private Step salvage = Step.PENDING;
   private long salvagedOffset = Long.MAX_VALUE;
   private int skippedHeirCount = Integer.MAX_VALUE;
+  private long pausedUntilNanos;
   private long trackedUntilNanos;
   private boolean isForbiddingHeirs;
 
@@ -68,8 +73,9 @@ final class TrackedLog {
     this.tails = tails;
     this.heirs = heirs;
     this.consumer = consumer;
-    this.standbyFraction = cluster.random().nextDouble();
+    this.election = new WorkerElection(context);
     this.trackedUntilNanos = cluster.getNowNanos();
+    this.pausedUntilNanos = trackedUntilNanos;
   }
 
   /** Starts the heartbeats without waiting for the lease, which an outage may withhold. */
@@ -128,15 +134,13 @@ final class TrackedLog {
     return cluster.getNowNanos() - trackedUntilNanos > 0
         && waiters.isEmpty()
         && (state == Lease.State.ACTIVE || state == Lease.State.DRAINED)
-        && drain != Step.RUNNING
+        && drain == null
         && salvage != Step.RUNNING;
   }
 
   boolean isDrainDone() {
     Observation known = context.leases().find(incarnation);
-    return known != null
-        && known.getLease().state() == Lease.State.DRAINED
-        && drain != Step.RUNNING;
+    return known != null && known.getLease().state() == Lease.State.DRAINED && drain == null;
   }
 
   /** Whether discarding this disk could lose a write of the log, or delay its recovery. */
@@ -182,14 +186,68 @@ final class TrackedLog {
       return;
     }
     if (revoker != null) {
-      revoker.close();
+      revoker.handleRevoked(known.stored());
       revoker = null;
     }
     if (known.getLease().isClosed()) {
       advanceClosed(known);
-    } else if (recovery == null && isTurnDue(known, 0, getRecoveryDelayNanos())) {
-      recovery = new LogRecovery(context, heirs, known);
-      recovery.start();
+    } else {
+      advanceRevoked(known);
+    }
+  }
+
+  /** Handles a report that the work of {@code sender} on its version of the lease advances. */
+  void handleProgress(Peer sender, Lease reported) {
+    Observation known = context.leases().find(incarnation);
+    if (known == null || known.getLease().isClosed() != reported.isClosed()) {
+      return;
+    }
+    election.recordProgress(reported);
+    // Work that is stuck costs nothing, and a restart would repeat its reads. Each step yields
+    // once, because a node that keeps failing also reports after each of its starts.
+    if (election.isOutrankedBy(sender, known.getLease())) {
+      if (recovery != null && !hasYieldedRecovery && recovery.isAdvancing()) {
+        hasYieldedRecovery = true;
+        cluster.events().recordEvent("recovery_yielded");
+        cancelRecovery();
+      } else if (drain != null && !hasYieldedDrain && drain.isAdvancing()) {
+        hasYieldedDrain = true;
+        cluster.events().recordEvent("drain_yielded");
+        cancelDrain();
+      }
+    }
+  }
+
+  private void advanceRevoked(Observation known) {
+    if (recovery != null && recovery.isBlockingPermit(permitTimeoutNanos)) {
+      cluster.events().recordEvent("recovery_restarted");
+      permitTimeoutNanos *= 2;
+      pausedUntilNanos = cluster.getNowNanos() + permitTimeoutNanos;
+      cancelRecovery();
+    }
+    if (recovery == null) {
+      if (cluster.getNowNanos() - pausedUntilNanos >= 0
+          && election.isTurnDue(known, 0, getRecoveryDelayNanos())) {
+        recovery = new LogRecovery(context, known);
+        recovery.start();
+      }
+    } else if (recovery.isAdvancing()) {
+      election.reportProgress(known);
+    }
+  }
+
+  private void cancelRecovery() {
+    if (recovery != null) {
+      recovery.cancel();
+      recovery = null;
+    }
+  }
+
+  private void cancelDrain() {
+    if (drain != null) {
+      drain.cancel();
+      drain = null;
+      skippedHeirCount = Integer.MAX_VALUE;
     }
   }
 
@@ -210,10 +268,7 @@ final class TrackedLog {
 
   private void advanceClosed(Observation known) {
     Lease lease = known.getLease();
-    if (recovery != null) {
-      recovery.cancel();
-      recovery = null;
-    }
+    cancelRecovery();
     boolean drained = lease.state() == Lease.State.DRAINED;
     if (salvage != Step.RUNNING && lease.getClosure().endOffset() < salvagedOffset) {
       salvagedOffset = lease.getClosure().endOffset();
@@ -227,10 +282,27 @@ final class TrackedLog {
     waiters.clear();
     callbacks.forEach(waiter -> waiter.accept(describeClosure(known)));
     List<IncarnationId> openHeirs = drained ? List.of() : heirs.advanceSuccession(lease);
-    if (!openHeirs.isEmpty()) {
-      drainBesideHeirs(known, openHeirs);
-      return;
+    if (drained && drain != null && !drain.isLeaseWritten()) {
+      cancelDrain();
     }
+    if (drain == null && !isDrainRecent) {
+      if (openHeirs.isEmpty()) {
+        startDrainIfDue(known);
+      } else {
+        drainBesideHeirs(known, openHeirs);
+      }
+    }
+    // A standby would repeat a drain beside the same heirs.
+    if (drain != null
+        ? drain.isAdvancing()
+        : !openHeirs.isEmpty() && openHeirs.size() >= skippedHeirCount) {
+      election.reportProgress(known);
+    }
+  }
+
+  private void startDrainIfDue(Observation known) {
+    Lease lease = known.getLease();
+    boolean drained = lease.state() == Lease.State.DRAINED;
     // Waiting clients activate their objects before the drain competes with them.
     boolean hasTails = !drained && lease.getClosure().endOffset() > lease.floor().offset();
     long firstDelayNanos =
@@ -239,11 +311,9 @@ final class TrackedLog {
             : 0;
     long standbyDelayNanos =
         cluster.config().getRevocationNanos() * (hasCopy() || drained ? 1 : 3) / 2;
-    if (drain == Step.PENDING
-        && (!drained || context.membership().getListedMembers().contains(lease.getMember()))
-        && isTurnDue(known, firstDelayNanos, standbyDelayNanos)) {
-      drain = Step.RUNNING;
-      new LogDrain(context, known.stored(), this::handleDrainDone).start(tails, consumer);
+    if ((!drained || context.membership().getListedMembers().contains(lease.getMember()))
+        && election.isTurnDue(known, firstDelayNanos, standbyDelayNanos)) {
+      createDrain(known, this::handleDrainDone).start();
     }
   }
 
@@ -253,42 +323,32 @@ final class TrackedLog {
    */
   private void drainBesideHeirs(Observation known, List<IncarnationId> openHeirs) {
     long delayNanos = cluster.config().getRevocationNanos() / 4;
-    if (drain == Step.PENDING
-        && openHeirs.size()
+    if (openHeirs.size()
             < Math.min(skippedHeirCount, known.getLease().getSuccession().heirs().size())
-        && isTurnDue(known, delayNanos, delayNanos * (hasCopy() ? 1 : 2))) {
-      drain = Step.RUNNING;
+        && election.isTurnDue(known, delayNanos, delayNanos * (hasCopy() ? 1 : 2))) {
       skippedHeirCount = openHeirs.size();
       cluster.events().recordEvent("log_drained_beside_heir");
-      new LogDrain(context, known.stored(), () -> drain = Step.PENDING)
-          .drainBeside(openHeirs, tails, consumer);
+      createDrain(known, () -> drain = null).drainBeside(openHeirs);
     }
+  }
+
+  private LogDrain createDrain(Observation known, Runnable onDone) {
+    drain = new LogDrain(context, known.stored(), tails, consumer, onDone);
+    return drain;
   }
 
   /** A write that lands late can create the member key again, so a later listing is checked. */
   private void handleDrainDone() {
-    drain = Step.DONE;
-    cluster.scheduler().schedule(cluster.config().getRevocationNanos(), () -> drain = Step.PENDING);
+    drain = null;
+    isDrainRecent = true;
+    cluster
+        .scheduler()
+        .schedule(cluster.config().getRevocationNanos(), () -> isDrainRecent = false);
   }
 
   private long getRecoveryDelayNanos() {
     long timeoutNanos = cluster.config().suspicionTimeout().toNanos();
     return hasCopy() ? timeoutNanos / 2 : 3 * timeoutNanos;
-  }
-
-  private boolean isTurnDue(Observation known, long firstDelayNanos, long standbyDelayNanos) {
-    boolean isFirst = known.getLease().writerId().equals(cluster.localPeer().processId());
-    return cluster.getNowNanos() - known.firstSeenNanos()
-        >= (isFirst ? firstDelayNanos : (long) (standbyDelayNanos * getDelayFactor()));
-  }
-
-  /**
-   * Any member may stand by. If a slow bucket makes a step outlast the delay, all would repeat it,
-   * and slow the bucket further. So the delays of those without a copy spread with the fleet.
-   */
-  private double getDelayFactor() {
-    int spread = context.membership().getActiveMembers().size() / MEMBERS_PER_STANDBY_DELAY;
-    return 1 + standbyFraction * (hasCopy() ? 1 : Math.clamp(spread, 1, MAX_STANDBY_SPREAD));
   }
 
   private boolean hasCopy() {

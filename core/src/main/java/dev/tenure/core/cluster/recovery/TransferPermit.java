@@ -23,6 +23,15 @@ final class TransferPermit {
     return endTurn != null;
   }
 
+  boolean isAwaited() {
+    return waitingStep != null;
+  }
+
+  /** Whether another recovery waits for this one's turn to end. */
+  boolean isContended() {
+    return isHeld() && limiter.hasWaitingTasks();
+  }
+
   /** Runs {@code step} once the permit is held, in place of a step that still waits for it. */
   void acquire(Runnable step) {
     if (isHeld()) {

@@ -2,6 +2,7 @@ package dev.tenure.core.object.host;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.cluster.ClusterListener;
+import dev.tenure.core.cluster.DrainControl;
 import dev.tenure.core.cluster.LogConsumer;
 import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.cluster.ReplicatedLog;
@@ -307,8 +308,12 @@ public final class ObjectHost<R extends ResidentObject>
   }
 
   @Override
-  public void drainObjects(IncarnationId incarnation, List<LoggedObject> objects, Runnable onDone) {
-    drainer.drainObjects(incarnation, objects, onDone);
+  public void drainObjects(
+      IncarnationId incarnation,
+      List<LoggedObject> objects,
+      DrainControl control,
+      Runnable onDone) {
+    drainer.drainObjects(incarnation, objects, control, onDone);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.tenure.core.object.lifecycle;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.cluster.DrainControl;
 import dev.tenure.core.cluster.LogConsumer.LoggedObject;
 import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.IncarnationId;
@@ -57,7 +58,11 @@ public final class LogDrainer {
     this.store = host.backgroundStore();
   }
 
-  public void drainObjects(IncarnationId incarnation, List<LoggedObject> objects, Runnable onDone) {
+  public void drainObjects(
+      IncarnationId incarnation,
+      List<LoggedObject> objects,
+      DrainControl control,
+      Runnable onDone) {
     host.scheduler()
         .schedule(
             objects.isEmpty() ? 0 : host.config().drainDelay().toNanos(),
@@ -66,7 +71,15 @@ public final class LogDrainer {
                     objects,
                     host.node().getShardShare(MAX_CONCURRENT_OBJECTS),
                     (object, onDrained) ->
-                        new ObjectDrain(incarnation, object, onDrained).checkHead(),
+                        new ObjectDrain(
+                                incarnation,
+                                object,
+                                control,
+                                () -> {
+                                  control.recordStep();
+                                  onDrained.run();
+                                })
+                            .checkHead(),
                     onDone));
   }
 
@@ -76,11 +89,14 @@ public final class LogDrainer {
     private final List<Position> epochEnds;
     private final LossReporter reporter;
     private final HeadReplacer replacer;
+    private final DrainControl control;
     private final Runnable onDone;
     private int retryCount;
     private boolean hasSalvaged;
 
-    ObjectDrain(IncarnationId incarnation, LoggedObject object, Runnable onDone) {
+    ObjectDrain(
+        IncarnationId incarnation, LoggedObject object, DrainControl control, Runnable onDone) {
+      this.control = control;
       this.incarnation = incarnation;
       this.objectKey = object.key();
       this.epochEnds = object.epochEnds();
@@ -90,7 +106,9 @@ public final class LogDrainer {
     }
 
     void checkHead() {
-      new HeadCheck(store, objectKey).classifyHead(this::handleStatus);
+      if (!control.isCancelled()) {
+        new HeadCheck(store, objectKey).classifyHead(this::handleStatus);
+      }
     }
 
     private void handleStatus(HistoryResult<HeadStatus> result) {

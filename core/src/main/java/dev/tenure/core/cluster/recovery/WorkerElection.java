@@ -1,0 +1,143 @@
+package dev.tenure.core.cluster.recovery;
+
+import dev.tenure.core.cluster.ClusterContext;
+import dev.tenure.core.cluster.lease.Lease;
+import dev.tenure.core.cluster.lease.LeaseDirectory.Observation;
+import dev.tenure.core.cluster.lease.LeaseReport;
+import dev.tenure.core.model.Member;
+import dev.tenure.core.model.Peer;
+import java.util.Comparator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether this node recovers or drains one log. The first node starts at once, and reports
+ * its progress to all members. A standby starts once the reports stop. Of two nodes that both
+ * advance, the one with the lower rank yields.
+ *
+ * <p>Invariant: safety depends on none of this, because any number of nodes may take each step.
+ * Thread: the log's loop.
+ */
+final class WorkerElection {
+  /** Well below the shortest standby delay of a recovery. */
+  private static final long RECOVERY_REPORT_NANOS = 3 * ClusterContext.TICK_NANOS / 2;
+
+  /** The members whose standby delays fall into one delay's length. */
+  private static final int MEMBERS_PER_STANDBY_DELAY = 4;
+
+  private static final int MAX_STANDBY_SPREAD = 20;
+
+  /** By what a node has of the log, rising. */
+  private enum Rank {
+    NO_COPY,
+    COPY,
+    COPY_AND_WRITER,
+    /** The heir after a restart, which indexes the log for its own objects anyway. */
+    OWNER_DISK
+  }
+
+  /** A report applies to the step from REVOKED, or to those from CLOSED on. */
+  private record Report(boolean isClosed, long timeNanos) {
+    long getAgeNanos(Lease lease, long nowNanos) {
+      return isClosed == lease.isClosed() ? nowNanos - timeNanos : Long.MAX_VALUE;
+    }
+  }
+
+  private final RecoveryContext context;
+  private final ClusterContext cluster;
+
+  /** Between 0 and 1: this node's position among those that stand by. */
+  private final double standbyFraction;
+
+  private @Nullable Report lastReceived;
+  private @Nullable Report lastSent;
+
+  WorkerElection(RecoveryContext context) {
+    this.context = context;
+    this.cluster = context.cluster();
+    this.standbyFraction = cluster.random().nextDouble();
+  }
+
+  /** Whether this node starts the step that follows the version {@code known}. */
+  boolean isTurnDue(Observation known, long firstDelayNanos, long standbyDelayNanos) {
+    Lease lease = known.getLease();
+    long nowNanos = cluster.getNowNanos();
+    long delayNanos = (long) (standbyDelayNanos * getDelayFactor(lease));
+    long ageNanos = nowNanos - known.firstSeenNanos();
+    return (lastReceived == null || lastReceived.getAgeNanos(lease, nowNanos) >= delayNanos)
+        && (ageNanos >= delayNanos || (ageNanos >= firstDelayNanos && isFirst(lease)));
+  }
+
+  /** Tells all members that this node's work advances, unless it has just done so. */
+  void reportProgress(Observation known) {
+    Lease lease = known.getLease();
+    long nowNanos = cluster.getNowNanos();
+    long intervalNanos =
+        lease.isClosed() ? cluster.config().getRenewalIntervalNanos() : RECOVERY_REPORT_NANOS;
+    if (lastSent == null || lastSent.getAgeNanos(lease, nowNanos) >= intervalNanos) {
+      lastSent = new Report(lease.isClosed(), nowNanos);
+      context
+          .leases()
+          .sendReport(
+              known.stored(),
+              new LeaseReport.Progress(),
+              streamMembers().filter(peer -> !peer.equals(cluster.localPeer())).toList());
+    }
+  }
+
+  void recordProgress(Lease lease) {
+    lastReceived = new Report(lease.isClosed(), cluster.getNowNanos());
+  }
+
+  boolean isOutrankedBy(Peer other, Lease lease) {
+    return createRankOrder(lease).compare(other, cluster.localPeer()) > 0;
+  }
+
+  /**
+   * The writer of a revocation has just shown that it runs, so it does not depend on the members,
+   * which may have failed with the owner. A drain is left to the node that needs the fewest reads.
+   */
+  private boolean isFirst(Lease lease) {
+    Peer local = cluster.localPeer();
+    boolean isWriter = lease.writerId().equals(local.processId());
+    Rank rank = getRank(local, lease);
+    if (lease.state() == Lease.State.REVOKED) {
+      return isWriter || rank == Rank.OWNER_DISK;
+    } else if (lease.state() == Lease.State.DRAINED) {
+      return isWriter;
+    }
+    return (isWriter || rank != Rank.NO_COPY)
+        && streamMembers()
+            .noneMatch(peer -> getRank(peer, lease) != Rank.NO_COPY && isOutrankedBy(peer, lease));
+  }
+
+  private static Comparator<Peer> createRankOrder(Lease lease) {
+    return Comparator.comparing((Peer peer) -> getRank(peer, lease)).thenComparing(Peer::processId);
+  }
+
+  /** An owner that has survived its revocation may be unable to work. */
+  private static Rank getRank(Peer peer, Lease lease) {
+    boolean isWriter = lease.writerId().equals(peer.processId());
+    if (peer.diskId().equals(lease.owner().diskId())) {
+      return isWriter || !peer.equals(lease.owner()) ? Rank.OWNER_DISK : Rank.NO_COPY;
+    } else if (lease.ensemble().stream()
+        .anyMatch(copy -> copy.peer().diskId().equals(peer.diskId()))) {
+      return isWriter ? Rank.COPY_AND_WRITER : Rank.COPY;
+    }
+    return Rank.NO_COPY;
+  }
+
+  /**
+   * A recovery that waits for disks reports nothing, and any member may stand by. So the delays of
+   * those without a copy spread with the fleet.
+   */
+  private double getDelayFactor(Lease lease) {
+    int spread = context.membership().getActiveMembers().size() / MEMBERS_PER_STANDBY_DELAY;
+    boolean hasCopy = !context.copies().getCopies(lease.incarnation()).isEmpty();
+    return 1 + standbyFraction * (hasCopy ? 1 : Math.clamp(spread, 1, MAX_STANDBY_SPREAD));
+  }
+
+  private Stream<Peer> streamMembers() {
+    return context.membership().getActiveMembers().stream().map(Member::peer);
+  }
+}
