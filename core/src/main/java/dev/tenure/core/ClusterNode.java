@@ -24,6 +24,7 @@ import dev.tenure.core.cluster.recovery.RevokedLogSearch;
 import dev.tenure.core.cluster.recovery.SegmentSweeper;
 import dev.tenure.core.cluster.recovery.StartupWindow;
 import dev.tenure.core.cluster.startup.FormatGate;
+import dev.tenure.core.cluster.startup.StartPhase;
 import dev.tenure.core.log.LogPoint;
 import dev.tenure.core.log.TailPage;
 import dev.tenure.core.log.journal.CopyStore;
@@ -42,10 +43,12 @@ import dev.tenure.core.port.PeerNetwork;
 import dev.tenure.core.shard.ShardSet;
 import dev.tenure.wire.FormatVersion;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -82,6 +85,8 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
   private final ShardSet shards;
   private final LoadBalancer balancer;
 
+  private final Set<StartPhase> endedPhases = EnumSet.noneOf(StartPhase.class);
+
   private @Nullable Roles roles;
   private @Nullable OwnerLog log;
   private @Nullable IncarnationId lastIncarnation;
@@ -89,7 +94,7 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
   private @Nullable OwnershipPermit permit;
   private Pending<Boolean> diskReclaimed = new Pending<>();
   private Pending<Boolean> permitStored = new Pending<>();
-  private boolean isJournalLoaded;
+  private Consumer<StartPhase> startListener = _ -> {};
   private boolean serving;
   private boolean leaving;
   private long tickCount;
@@ -119,7 +124,7 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
         () -> shards.notifyListeners(ClusterListener::handleDiskFull),
         copies -> {
           network.setListener(this);
-          isJournalLoaded = true;
+          endPhase(StartPhase.JOURNAL);
           IncarnationId first = createIncarnationId();
           guard.claimDisk(
               new Member(first, context.localPeer()),
@@ -127,8 +132,19 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
         });
   }
 
+  void setStartListener(Consumer<StartPhase> listener) {
+    startListener = listener;
+  }
+
+  private void endPhase(StartPhase phase) {
+    if (endedPhases.add(phase)) {
+      startListener.accept(phase);
+    }
+  }
+
   private void startRoles(
       CopyStore copies, DuplicateDiskGuard guard, FormatGate formatGate, IncarnationId first) {
+    endPhase(StartPhase.DISK_CLAIM);
     var recoveryContext =
         new RecoveryContext(
             context,
@@ -180,7 +196,9 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
     } else if (context.bucketGuard().isLost()) {
       return Readiness.BUCKET_LOST;
     } else if (roles == null) {
-      return isJournalLoaded ? Readiness.WAITING_FOR_LEASE : Readiness.LOADING_JOURNAL;
+      return endedPhases.contains(StartPhase.JOURNAL)
+          ? Readiness.WAITING_FOR_LEASE
+          : Readiness.LOADING_JOURNAL;
     } else if (getImpairment() != null) {
       return Readiness.ofImpairment(getImpairment());
     } else if (!serving) {
@@ -325,6 +343,7 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
   @Override
   public void handleLeaseCreated() {
     OwnerLog created = Objects.requireNonNull(log);
+    endPhase(StartPhase.LEASE);
     // Only a member holds writes, so no log depends on a disk that is still given up (R10).
     Pending<Boolean> stored = permitStored;
     diskReclaimed.await(_ -> stored.await(_ -> joinAfterListing(created)));
@@ -359,6 +378,7 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
       shards.startIncarnation(created);
       getRoles().recovery().getHeirs().startIncarnation(created.getIncarnation());
       balancer.startIncarnation(created.getIncarnation());
+      endPhase(StartPhase.MEMBERSHIP);
     }
   }
 
@@ -469,6 +489,9 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
     }
     loaded.recovery().tick();
     updateHealth(loaded.health());
+    if (getReadiness() == Readiness.READY) {
+      endPhase(StartPhase.PEER_CHECK);
+    }
     loaded.copies().tick();
     shards.reportProgress();
     shards.setWithdrawn(getImpairment() != null);

@@ -9,6 +9,7 @@ import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.EnabledFormat;
 import dev.tenure.core.cluster.placement.PlacementStatus;
+import dev.tenure.core.cluster.startup.StartPhase;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.model.Member;
@@ -117,6 +118,11 @@ public final class CoreNode {
               new LoopBound<>(shardPorts.scheduler(), shard.getSocketMover()));
     }
     Router.connectShards(getShards().stream().map(Shard::getRouter).toList());
+  }
+
+  /** {@code listener} gets each phase once, at its end. */
+  public void setStartListener(Consumer<StartPhase> listener) {
+    cluster.setStartListener(listener);
   }
 
   /**

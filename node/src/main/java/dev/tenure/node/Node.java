@@ -6,6 +6,8 @@ import dev.tenure.core.Readiness;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.startup.DiskIdentity;
+import dev.tenure.core.cluster.startup.StartPhase;
+import dev.tenure.core.cluster.startup.TakeoverCheck;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
@@ -29,6 +31,7 @@ import dev.tenure.node.common.HostPort;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.config.NodeConfig;
 import dev.tenure.node.gateway.Gateway;
+import dev.tenure.node.gateway.SocketHints;
 import dev.tenure.node.heap.MemoryMonitor;
 import dev.tenure.node.probe.BucketOrigin;
 import dev.tenure.node.script.Bundle;
@@ -61,6 +64,7 @@ import tools.jackson.databind.json.JsonMapper;
 public final class Node implements AdminBackend {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final long REPAIR_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long TAKEOVER_CHECK_TIMEOUT_MILLIS = 1000;
   private static final long UNREGISTER_TIMEOUT_SECONDS = 5;
 
   private final NodeConfig config;
@@ -69,6 +73,11 @@ public final class Node implements AdminBackend {
   private final @Nullable ScriptApplication script;
   private final MemoryBudget memory;
   private final Gateway gateway;
+  private final StartTimeline timeline = new StartTimeline();
+
+  /** Whether other nodes may serve the objects of the previous process. */
+  private final CompletableFuture<Boolean> takeover;
+
   private final HostPort peerAddress;
   private final CompletableFuture<String> shutdownRequest = new CompletableFuture<>();
   private volatile boolean hasFailed;
@@ -85,8 +94,12 @@ public final class Node implements AdminBackend {
 
   private Node(NodeConfig config) throws IOException {
     this.config = config;
+    timeline.recordPhaseEnd("jvm");
     memory = config.createMemoryBudget(HeapGuard::hasRoomFor);
     adapters = Adapters.open(config);
+    timeline.recordPhaseEnd("adapters");
+    Optional<SocketHints> hints = SocketHints.load(adapters.dataDirectory().getSocketHintPath());
+    takeover = hints.map(this::detectTakeover).orElse(CompletableFuture.completedFuture(true));
     try {
       Path path = config.getApplicationJar();
       if (ApplicationJar.hasEntry(path, Bundle.MANIFEST_NAME)) {
@@ -102,13 +115,14 @@ public final class Node implements AdminBackend {
         jar = ApplicationJar.load(path, config.getApplicationEnvironment());
       }
       gateway =
-          Gateway.bind(
+          new Gateway(
               config.createGatewayConfig(),
               jar,
               script,
               adapters.loops(),
               memory,
-              adapters.metrics().getTracer());
+              adapters.metrics().getTracer(),
+              hints.orElse(null));
     } catch (IOException e) {
       throw new OperatorException(String.valueOf(e.getMessage()), e);
     }
@@ -128,18 +142,18 @@ public final class Node implements AdminBackend {
     if (config.allowsAnonymous()) {
       LOG.info("--allow-anonymous is set: types without an access rule admit everyone");
     }
+    node.openClientPort();
+    node.timeline.recordPhaseEnd("ports");
     node.adapters.probe().waitUntilPassed();
+    node.timeline.recordPhaseEnd("storeProbe");
     var origin =
         new BucketOrigin(node.adapters.createAdminBucketClient(), config.getBucket().url());
     node.adoptPrefix(origin);
     DiskIdentity.Loaded loaded = node.loadDiskIdentity();
     DiskIdentity identity = loaded.identity();
+    node.timeline.recordPhaseEnd("identity");
     Running started = node.callOnLoop(() -> node.startCore(identity, loaded.cluster())).join();
     node.adapters.loops().log().execute(() -> node.watchForRepair(origin, started.core()));
-    node.gateway.start(
-        started.core().getShards().stream().map(Shard::getRouter).toList(),
-        started.core()::getReadiness,
-        started.core()::mayPeerHaveType);
     LOG.atInfo()
         .addKeyValue("name", config.getName())
         .addKeyValue("clientPort", node.gateway.getPort())
@@ -160,6 +174,42 @@ public final class Node implements AdminBackend {
                   return null;
                 });
     return node;
+  }
+
+  private CompletableFuture<Boolean> detectTakeover(SocketHints hints) {
+    return adapters
+        .loops()
+        .log()
+        .startOperation(
+            onResult ->
+                TakeoverCheck.detectTakeover(
+                    adapters.createAdminBucketClient(), hints.getDiskId(), onResult));
+  }
+
+  /**
+   * A closed port refuses clients at no cost, so it stays closed until they can be told to wait.
+   */
+  private void openClientPort() {
+    takeover
+        .thenAccept(
+            isTakenOver -> {
+              if (!isTakenOver) {
+                gateway.beginHolding();
+              }
+            })
+        .copy()
+        .completeOnTimeout(null, TAKEOVER_CHECK_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+        .join();
+    gateway.openPort();
+  }
+
+  private void handlePhaseEnd(StartPhase phase, DiskIdentity identity) {
+    timeline.recordPhaseEnd(phase.getLogName());
+    if (phase == StartPhase.MEMBERSHIP) {
+      gateway.beginServing(adapters.dataDirectory().getSocketHintPath(), identity.diskId());
+    } else if (phase == StartPhase.PEER_CHECK) {
+      timeline.logDurations();
+    }
   }
 
   private void watchForRepair(BucketOrigin origin, CoreNode core) {
@@ -223,11 +273,17 @@ public final class Node implements AdminBackend {
     var fleet = new FleetCollector(core, adminBucket, registry, this::collectStatus);
     var started = new Running(core, peer, registry, fleet, new ObjectViewCollector(core));
     running = started;
+    core.setStartListener(phase -> handlePhaseEnd(phase, identity));
     core.start(this::stopAsRefused);
+    gateway.start(
+        core.getShards().stream().map(Shard::getRouter).toList(),
+        core::getReadiness,
+        core::mayPeerHaveType);
     registry.registerLocalNode();
     new ClockSurvey(core.getContext(), core::getMembers, adapters.clock()).start();
     gateway.beginSlowStart(
         () -> core.isReady() ? Optional.of(core.getFleetSize()) : Optional.empty());
+    timeline.recordPhaseEnd("core");
     return started;
   }
 

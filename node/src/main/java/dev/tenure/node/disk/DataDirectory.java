@@ -56,6 +56,10 @@ public final class DataDirectory implements AutoCloseable {
     return root.resolve("images");
   }
 
+  public Path getSocketHintPath() {
+    return root.resolve("socket-hints");
+  }
+
   public long getUsableBytes() {
     return root.toFile().getUsableSpace();
   }

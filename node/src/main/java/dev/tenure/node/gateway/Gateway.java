@@ -5,6 +5,7 @@ import dev.tenure.core.Readiness;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.session.routing.Router;
 import dev.tenure.node.app.ApplicationJar;
+import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.heap.SocketMemory;
 import dev.tenure.node.loop.ClosingOrder;
 import dev.tenure.node.loop.NodeLoops;
@@ -21,11 +22,13 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -38,8 +41,9 @@ import org.slf4j.LoggerFactory;
 /**
  * The client port: HTTP and WebSockets for objects, the application's pages, and health checks.
  *
- * <p>Thread: its methods are called on any thread but the node's loops. Its own threads accept
- * connections, make TLS handshakes and speak HTTP. A WebSocket moves to its object's shard.
+ * <p>Thread: the constructor, {@link #openPort} and {@link #close} block, and the other methods run
+ * on any. Its own threads accept connections, make TLS handshakes and speak HTTP. A WebSocket moves
+ * to its object's shard.
  */
 public final class Gateway implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
@@ -72,25 +76,28 @@ public final class Gateway implements AutoCloseable {
   private final SocketBufferGuard bufferGuard;
   private final ConnectionRefusals refusals = new ConnectionRefusals(System::nanoTime);
   private final CpuMonitor cpuMonitor = new CpuMonitor();
+  private final SocketHintWriter hintWriter = new SocketHintWriter();
   private final Channel listener;
 
-  private Gateway(
+  /** {@code hints} are those of the previous process. */
+  public Gateway(
       GatewayConfig config,
       ApplicationJar jar,
       @Nullable ScriptApplication script,
       NodeLoops loops,
       MemoryBudget memory,
-      @Nullable NodeTracer tracer)
+      @Nullable NodeTracer tracer,
+      @Nullable SocketHints hints)
       throws IOException {
     certificate = config.tls() == null ? null : ServerCertificate.load(config.tls());
-    context = new GatewayContext(config, jar, script, loops, memory, tracer);
+    context = new GatewayContext(config, jar, script, loops, memory, tracer, hints);
     group = SocketTransport.createEventLoopGroup("gateway", config.threadCount());
     group.forEach(executor -> workers.put(executor, new IoWorker(context, (EventLoop) executor)));
     var socketMemory = new SocketMemory();
     bufferGuard =
         new SocketBufferGuard(
             socketMemory::readMachineBytes, socketMemory::readLimitBytes, this::dropConnection);
-    ChannelFuture bound =
+    ChannelFuture registered =
         new ServerBootstrap()
             .group(group)
             .channel(SocketTransport.getServerChannelClass())
@@ -106,30 +113,36 @@ public final class Gateway implements AutoCloseable {
                     acceptConnection(channel);
                   }
                 })
-            .bind(config.listen())
-            .awaitUninterruptibly();
-    if (!bound.isSuccess()) {
-      stopThreads();
-      throw new IOException(
-          "cannot listen for clients on %s: %s"
-              .formatted(config.listen(), bound.cause().getMessage()),
-          bound.cause());
-    }
-    listener = bound.channel();
+            .register();
+    listener = registered.syncUninterruptibly().channel();
     ClosingOrder.prioritizeChannel(listener);
-    bufferGuard.start();
   }
 
   /** Opens the port. Until {@link #start}, it refuses requests to objects as unavailable. */
-  public static Gateway bind(
-      GatewayConfig config,
-      ApplicationJar jar,
-      @Nullable ScriptApplication script,
-      NodeLoops loops,
-      MemoryBudget memory,
-      @Nullable NodeTracer tracer)
-      throws IOException {
-    return new Gateway(config, jar, script, loops, memory, tracer);
+  public void openPort() {
+    ChannelFuture bound = listener.bind(context.config.listen()).awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      stopThreads();
+      throw new OperatorException(
+          "cannot listen for clients on %s: %s"
+              .formatted(context.config.listen(), bound.cause().getMessage()),
+          bound.cause());
+    }
+    bufferGuard.start();
+  }
+
+  /**
+   * Lets the sockets in the hints wait here, because no other node has taken over their objects.
+   */
+  public void beginHolding() {
+    context.admission.beginHolding();
+  }
+
+  /** Opens the sessions of {@code tenure.v1} sockets from now on, and stores the next hints. */
+  public void beginServing(Path hintPath, UUID diskId) {
+    context.admission.beginServing();
+    context.shards.forEach(shard -> shard.loop.execute(shard::releaseHeldSockets));
+    hintWriter.start(hintPath, () -> SocketHints.encode(diskId, context.placement.listObjects()));
   }
 
   private void acceptConnection(Channel channel) {
@@ -166,7 +179,7 @@ public final class Gateway implements AutoCloseable {
     context.setReadiness(readiness);
   }
 
-  /** Begins the {@link SlowStart}. It is called on the log's loop, before {@link #start}. */
+  /** Begins the {@link SlowStart}. It is called on the log's loop. */
   public void beginSlowStart(Supplier<Optional<FleetSize>> fleetSize) {
     context.slowStart.start(context.loop, fleetSize);
   }
@@ -177,6 +190,8 @@ public final class Gateway implements AutoCloseable {
    */
   public CompletableFuture<?> markNotReady() {
     context.setReadiness(() -> Readiness.LEAVING);
+    // The sockets that a drain sends away still prefer this node.
+    hintWriter.close();
     long delayNanos = context.shutdownDelay.computeDelay(System.nanoTime()).toNanos();
     return new CompletableFuture<Boolean>()
         .completeOnTimeout(true, delayNanos, TimeUnit.NANOSECONDS);

@@ -41,6 +41,8 @@ final class GatewayContext {
 
   final AtomicLong unwrittenOutputBytes = new AtomicLong();
   final SlowStart slowStart = new SlowStart();
+  final SocketAdmission admission;
+  final SocketPlacement placement;
   final ShutdownDelay shutdownDelay = new ShutdownDelay();
   final AtomicInteger connectionCount = new AtomicInteger();
   final LongAdder requestTotal = new LongAdder();
@@ -50,7 +52,6 @@ final class GatewayContext {
 
   private final AtomicLong channelBytes = new AtomicLong();
   private final long maxChannelBytes;
-  private final SocketPlacement placement;
   private volatile Supplier<Readiness> readiness = () -> Readiness.WAITING_FOR_BUCKET;
 
   GatewayContext(
@@ -59,7 +60,9 @@ final class GatewayContext {
       @Nullable ScriptApplication script,
       NodeLoops loops,
       MemoryBudget memory,
-      @Nullable NodeTracer tracer) {
+      @Nullable NodeTracer tracer,
+      @Nullable SocketHints hints) {
+    admission = new SocketAdmission(slowStart, hints, System::nanoTime);
     this.tracer = tracer;
     this.memory = memory;
     maxChannelBytes = memory.getCapacityBytes(MemoryPurpose.SOCKET) / 2;

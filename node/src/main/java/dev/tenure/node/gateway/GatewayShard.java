@@ -2,11 +2,17 @@ package dev.tenure.node.gateway;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.memory.MemoryAccount;
+import dev.tenure.core.port.SlicedVisit;
 import dev.tenure.core.session.routing.Router;
 import dev.tenure.node.loop.CoreLoop;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +25,9 @@ final class GatewayShard {
 
   /** The {@code tenure.v1} sockets that have a {@code socketId} and are not standbys. */
   final Map<SocketKey, WebSocketHandler> activeSockets = new HashMap<>();
+
+  /** The sockets whose Hello waits for the node's first incarnation. */
+  final Set<WebSocketHandler> heldSockets = new LinkedHashSet<>();
 
   final CoreLoop loop;
   final IoWorker worker;
@@ -42,6 +51,17 @@ final class GatewayShard {
   void reportCpuUtilization(double utilization) {
     loop.setCpuUtilization(utilization);
     loop.execute(() -> getRouter().setCpuUtilization(utilization));
+  }
+
+  /** Opens the sessions of the held sockets, first those whose clients have calls waiting. */
+  void releaseHeldSockets() {
+    Map<Boolean, List<WebSocketHandler>> socketsByUrgency =
+        heldSockets.stream().collect(Collectors.partitioningBy(WebSocketHandler::hasWaitingCalls));
+    heldSockets.clear();
+    SlicedVisit.forEach(
+        loop,
+        Stream.of(true, false).map(socketsByUrgency::get).flatMap(List::stream).toList(),
+        WebSocketHandler::releaseHello);
   }
 
   boolean hasRouter() {

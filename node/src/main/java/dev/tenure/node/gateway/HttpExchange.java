@@ -189,26 +189,40 @@ final class HttpExchange {
       return;
     }
     ObjectRequest objectRequest = ObjectRequest.parse(request, target, context.shards.size());
-    if (!context.hasRouters()) {
-      sendProblem(createNotReadyError(Readiness.WAITING_FOR_BUCKET));
-
-    } else if (!WebSocketUpgrade.isRequested(request)) {
-      authorize(objectRequest, false, principal -> submitRequest(objectRequest, principal));
-    } else if (!WebSocketUpgrade.isMove(request) && !context.slowStart.tryAdmitSocket()) {
-      throw new RequestRejectedException(
-          ErrorCode.OVERLOADED, "the node has just started and limits new sockets; use another");
+    if (WebSocketUpgrade.isRequested(request)) {
+      serveSocket(objectRequest);
     } else {
-      var upgrade = new WebSocketUpgrade(connection, request, objectRequest);
-      if (upgrade.isFramed()) {
-        // A browser can neither set headers nor see a refusal, so the Hello is authorized instead.
-        completeUpgrade(upgrade, objectRequest, null);
-      } else if (context.script != null) {
-        // The script's own response accepts the socket.
-        authorize(objectRequest, true, principal -> submitRequest(objectRequest, principal));
-      } else {
-        authorize(
-            objectRequest, true, principal -> completeUpgrade(upgrade, objectRequest, principal));
-      }
+      checkRouters();
+      authorize(objectRequest, false, principal -> submitRequest(objectRequest, principal));
+    }
+  }
+
+  private void serveSocket(ObjectRequest objectRequest) throws RequestRejectedException {
+    var upgrade = new WebSocketUpgrade(connection, request, objectRequest);
+    if (!upgrade.isFramed()) {
+      checkRouters();
+    }
+    SocketAdmission.Decision decision =
+        context.admission.decideSocket(
+            objectRequest.objectId(), upgrade.isFramed(), WebSocketUpgrade.isMove(request));
+    if (decision == SocketAdmission.Decision.REFUSE) {
+      sendProblem(context.admission.createRefusal());
+    } else if (upgrade.isFramed()) {
+      upgrade.setDecision(decision);
+      // A browser can neither set headers nor see a refusal, so the Hello is authorized instead.
+      completeUpgrade(upgrade, objectRequest, null);
+    } else if (context.script != null) {
+      // The script's own response accepts the socket.
+      authorize(objectRequest, true, principal -> submitRequest(objectRequest, principal));
+    } else {
+      authorize(
+          objectRequest, true, principal -> completeUpgrade(upgrade, objectRequest, principal));
+    }
+  }
+
+  private void checkRouters() throws RequestRejectedException {
+    if (!context.hasRouters()) {
+      throw new RequestRejectedException(createNotReadyError(Readiness.WAITING_FOR_BUCKET));
     }
   }
 

@@ -4,7 +4,6 @@ import dev.tenure.api.Principal;
 import dev.tenure.core.session.endpoint.PlainMessage;
 import dev.tenure.core.session.routing.ClientSession;
 import dev.tenure.core.session.routing.ClientSocket;
-import dev.tenure.core.session.routing.Router;
 import dev.tenure.core.session.routing.SessionRequest;
 import dev.tenure.node.loop.CoreLoop;
 import dev.tenure.wire.ClientFrame;
@@ -25,7 +24,7 @@ final class SessionBridge implements ClientSocket {
   private static final int MESSAGES_PER_QUOTA = 512;
 
   private final CoreLoop loop;
-  private final Router router;
+  private final GatewayShard shard;
   private final Runnable onCapacity;
   private final WebSocketWriter writer;
   private @Nullable ClientSession session;
@@ -36,7 +35,7 @@ final class SessionBridge implements ClientSocket {
   SessionBridge(ClientConnection connection, GatewayShard shard, Runnable onCapacity) {
     this.onCapacity = onCapacity;
     loop = shard.loop;
-    router = shard.getRouter();
+    this.shard = shard;
     writer =
         new WebSocketWriter(
             connection, shard, () -> callSession((target, _) -> target.handleWritable(), this));
@@ -48,7 +47,7 @@ final class SessionBridge implements ClientSocket {
   }
 
   void openSession(SessionRequest request) {
-    loop.runGuarded(() -> session = router.openSession(request, this));
+    loop.runGuarded(() -> session = shard.getRouter().openSession(request, this));
   }
 
   void forwardFrame(ClientFrame frame) {
@@ -69,7 +68,7 @@ final class SessionBridge implements ClientSocket {
     return isSessionWindowFull;
   }
 
-  private void countMessage() {
+  void countMessage() {
     if (--remainingQuota == 0) {
       loop.deferFlush(
           () -> {

@@ -2,6 +2,7 @@ package dev.tenure.node.gateway;
 
 import dev.tenure.api.ObjectId;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -45,6 +46,11 @@ final class SocketPlacement {
           counts[shardIndex]--;
           return Arrays.stream(counts).allMatch(count -> count == 0) ? null : counts;
         });
+  }
+
+  /** Returns the objects that have sockets. */
+  List<ObjectId> listObjects() {
+    return List.copyOf(socketCounts.keySet());
   }
 
   private int selectShard(int[] counts, int homeIndex) {

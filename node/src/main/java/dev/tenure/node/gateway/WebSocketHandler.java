@@ -42,6 +42,10 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
   private final WebSocketWriter writer;
   private final SessionBridge bridge;
   private final SocketAuthorization authorization;
+  private final SocketAdmission.Decision decision;
+
+  /** Null unless the client waits for a starting node. */
+  private @Nullable SocketHold hold;
 
   /** The message that the session has not taken whole. */
   private MessageBuffer.@Nullable Message message;
@@ -68,7 +72,9 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
       GatewayShard shard,
       ObjectRequest request,
       boolean isFramed,
-      int maxMessageBytes) {
+      int maxMessageBytes,
+      SocketAdmission.Decision decision) {
+    this.decision = decision;
     this.connection = connection;
     this.shard = shard;
     this.isFramed = isFramed;
@@ -201,6 +207,9 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
    * than the socket that it replaces.
    */
   private boolean isAwaitingAccessRule() {
+    if (isHelloHeld()) {
+      return !(nextFrame instanceof ClientFrame.Ping);
+    }
     return isAuthorizing || (!hasForwardedCall && authorization.isChecking() && isCall(nextFrame));
   }
 
@@ -228,7 +237,13 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
   }
 
   private void handleFrame(ClientFrame frame) {
-    if (hasSession) {
+    if (hold != null && !writer.hasAnswered() && frame instanceof ClientFrame.Ping ping) {
+      hold.recordPing(ping);
+      bridge.countMessage();
+      if (ping.hasWaitingCalls()) {
+        announceWaitingCalls();
+      }
+    } else if (hasSession) {
       if (frame instanceof ClientFrame.Refresh refresh) {
         handleRefresh(refresh);
       } else {
@@ -263,12 +278,64 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
   }
 
   private void handleHello(ClientFrame.Hello hello) {
+    SocketAdmission admission = connection.context.admission;
+    if (decision == SocketAdmission.Decision.DELAY) {
+      fail(admission.createDelayError());
+      return;
+    }
     try {
       HeadMemory.reserveMirrors(connection.context.memory, connection.channel, hello.mirrors());
     } catch (RequestRejectedException e) {
       fail(e.getError());
       return;
     }
+    if (decision == SocketAdmission.Decision.HOLD) {
+      hold = new SocketHold(writer, admission.isServing() ? null : hello);
+    }
+    if (isHelloHeld()) {
+      shard.heldSockets.add(this);
+    } else {
+      authorizeHello(hello);
+    }
+  }
+
+  private boolean isHelloHeld() {
+    return hold != null && hold.hasWaitingHello();
+  }
+
+  boolean hasWaitingCalls() {
+    return hold != null && hold.hasWaitingCalls();
+  }
+
+  private void announceWaitingCalls() {
+    if (hasSession && hasWaitingCalls()) {
+      bridge.forwardFrame(new ClientFrame.Ping(0, true));
+    }
+  }
+
+  void releaseHello() {
+    ClientFrame.Hello hello = hold == null ? null : hold.takeHello();
+    if (hello != null && !isEnding() && connection.channel.isActive()) {
+      authorizeHello(hello);
+    }
+  }
+
+  private void advanceHold(SocketHold current, long elapsedMillis) {
+    SocketAdmission admission = connection.context.admission;
+    if (writer.hasAnswered() || isEnding()) {
+      hold = null;
+    } else if (admission.isHolding() || (isHelloHeld() && admission.isServing())) {
+      current.advanceTime(elapsedMillis);
+    } else if (isHelloHeld()) {
+      fail(admission.createRefusal());
+    } else {
+      // It draws the next Ping, which gets its own Pong.
+      current.sendPong();
+      hold = null;
+    }
+  }
+
+  private void authorizeHello(ClientFrame.Hello hello) {
     isAuthorizing = true;
     authorization.authorize(
         hello.token(), Authorizer.Purpose.NEW_SOCKET, principal -> openSession(principal, hello));
@@ -293,6 +360,7 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
       }
     }
     bridge.openSession(request);
+    announceWaitingCalls();
     authorization.setPrincipal(principal);
     connection.resumeInput();
   }
@@ -332,17 +400,20 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
 
   @Override
   public void checkTimeouts(long elapsedMillis, long idleMillis) {
+    if (hold != null) {
+      advanceHold(hold, elapsedMillis);
+    }
     if (writer.isClosing()) {
       // The client has time to answer once the Close frame has left.
       closingMillis += connection.getUnwrittenBytes() == 0 ? elapsedMillis : 0;
-    } else if (!hasSession && !isAuthorizing) {
+    } else if (!hasSession && !isAuthorizing && !isHelloHeld()) {
       // The Hello may share its message with a large Send.
       helloWaitMillis += connection.hasIncompleteInput() ? 0 : elapsedMillis;
       long timeoutMillis = connection.context.config.requestReadTimeout().toMillis();
       if (helloWaitMillis > timeoutMillis) {
         fail(ClientConnection.createTimeoutError("a Hello", timeoutMillis));
       }
-    } else if (isAwaitingAccessRule() || bridge.isSessionWindowFull()) {
+    } else if (!isHelloHeld() && (isAwaitingAccessRule() || bridge.isSessionWindowFull())) {
       reportLiveness();
     }
     // The idle time stands still while the input is not read, but that of a proxy does not.
@@ -389,6 +460,7 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
     } while (!isFramed && !hasFailed && readFrame(input, Mode.READ_WITHOUT_CREDIT));
     forwardCloseFrame(CloseFrames.ABNORMAL, "");
     shard.activeSockets.remove(socketKey, this);
+    shard.heldSockets.remove(this);
     bridge.reportClosed();
   }
 }

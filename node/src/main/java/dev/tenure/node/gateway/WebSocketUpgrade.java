@@ -35,6 +35,7 @@ final class WebSocketUpgrade {
   private final HttpRequest request;
   private final ObjectRequest objectRequest;
   private final List<String> offers;
+  private SocketAdmission.Decision decision = SocketAdmission.Decision.ADMIT;
   private @Nullable String subprotocol;
   private @Nullable ScriptResponse scriptResponse;
   private HttpHeaders scriptHeaders = EmptyHttpHeaders.INSTANCE;
@@ -117,13 +118,18 @@ final class WebSocketUpgrade {
     }
   }
 
+  void setDecision(SocketAdmission.Decision decision) {
+    this.decision = decision;
+  }
+
   /** Switches the connection to WebSocket. {@code principal} is null if a Hello will supply it. */
   void complete(GatewayShard shard, @Nullable Principal principal) {
     int maxPlainBytes =
         scriptResponse == null ? Limits.MAX_MESSAGE_BYTES : Limits.MAX_SCRIPT_MESSAGE_BYTES;
     int maxMessageBytes = isFramed() ? Limits.MAX_CLIENT_WEBSOCKET_MESSAGE_BYTES : maxPlainBytes;
     var handler =
-        new WebSocketHandler(connection, shard, objectRequest, isFramed(), maxMessageBytes);
+        new WebSocketHandler(
+            connection, shard, objectRequest, isFramed(), maxMessageBytes, decision);
     if (offers.contains(ClientFrame.SPLIT_FRAMES_OFFER)) {
       handler.enableSplitFrames();
     }

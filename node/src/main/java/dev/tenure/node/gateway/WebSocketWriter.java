@@ -79,6 +79,7 @@ final class WebSocketWriter implements OutputSocket {
   private boolean isChunkInChannel;
   private boolean isClosing;
   private boolean splitsFrames;
+  private boolean hasAnswered;
 
   /** {@code onWritable} runs when a chunk that the kernel did not take at once has left. */
   WebSocketWriter(ClientConnection connection, GatewayShard shard, Runnable onWritable) {
@@ -112,7 +113,12 @@ final class WebSocketWriter implements OutputSocket {
     splitsFrames = true;
   }
 
-  /** Sends a frame at once, before a session exists. */
+  /** Whether the session has sent any frame but a Pong. */
+  boolean hasAnswered() {
+    return hasAnswered;
+  }
+
+  /** Sends a frame at once, before the session has {@link #hasAnswered answered}. */
   void sendFrameWithoutSession(ServerFrame frame) {
     sendControlFrame(
         new BinaryWebSocketFrame(Unpooled.wrappedBuffer(ServerFrameCodec.encode(frame))));
@@ -128,6 +134,7 @@ final class WebSocketWriter implements OutputSocket {
       messages.setSplitFrames(splitsFrames);
     }
     messages.add(frame);
+    hasAnswered |= frame.getType() != ServerFrameCodec.PONG;
     countBacklog();
     if (countedBytes > MAX_UNCHARGED_BYTES) {
       isClosing = true;

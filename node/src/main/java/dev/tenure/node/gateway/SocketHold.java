@@ -1,0 +1,63 @@
+package dev.tenure.node.gateway;
+
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ServerFrame;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the client of one {@code tenure.v1} socket waiting at a starting node, from its Hello to
+ * its object's first frame.
+ *
+ * <p>It answers Pings only with a periodic Pong of id 0. After one, the libraries open no second
+ * socket for 5 s and send one Ping, whereas real Pongs draw three Pings a second and a second
+ * socket after 2.5 s. A late real Pong would raise their estimate of the round trip, and so delay
+ * their detection of the next failure.
+ *
+ * <p>Thread: the shard.
+ */
+final class SocketHold {
+  private static final long PONG_INTERVAL_MILLIS = 1500;
+
+  private final WebSocketWriter writer;
+  private ClientFrame.@Nullable Hello waitingHello;
+  private boolean hasWaitingCalls;
+  private long millisSincePong;
+
+  /** {@code waitingHello} is null if the node serves already. */
+  SocketHold(WebSocketWriter writer, ClientFrame.@Nullable Hello waitingHello) {
+    this.writer = writer;
+    this.waitingHello = waitingHello;
+    sendPong();
+  }
+
+  /** Returns the Hello that waits for the node's first incarnation, or null. */
+  ClientFrame.@Nullable Hello takeHello() {
+    ClientFrame.Hello hello = waitingHello;
+    waitingHello = null;
+    return hello;
+  }
+
+  boolean hasWaitingHello() {
+    return waitingHello != null;
+  }
+
+  void recordPing(ClientFrame.Ping ping) {
+    hasWaitingCalls |= ping.hasWaitingCalls();
+  }
+
+  boolean hasWaitingCalls() {
+    return hasWaitingCalls;
+  }
+
+  void advanceTime(long elapsedMillis) {
+    millisSincePong += elapsedMillis;
+    if (millisSincePong >= PONG_INTERVAL_MILLIS) {
+      sendPong();
+    }
+  }
+
+  void sendPong() {
+    millisSincePong = 0;
+    writer.sendFrameWithoutSession(new ServerFrame.Pong(0));
+  }
+}
