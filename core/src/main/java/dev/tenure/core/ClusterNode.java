@@ -28,6 +28,7 @@ import dev.tenure.core.cluster.startup.StartPhase;
 import dev.tenure.core.log.LogPoint;
 import dev.tenure.core.log.TailPage;
 import dev.tenure.core.log.journal.CopyStore;
+import dev.tenure.core.log.journal.JournalLoader;
 import dev.tenure.core.log.journal.LogCopy;
 import dev.tenure.core.log.replication.Follower;
 import dev.tenure.core.log.replication.OwnerLog;
@@ -115,12 +116,13 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
     leases.addStateListener(this::handleLeaseState);
   }
 
-  void start(Disk journalDisk, PeerNetwork network, Consumer<String> onRefused) {
+  void start(
+      Disk journalDisk, JournalLoader journal, PeerNetwork network, Consumer<String> onRefused) {
     var guard = new DuplicateDiskGuard(context, network, journalDisk.isFileCopy(), onRefused);
     guard.listPredecessors();
     CopyStore.load(
         context,
-        journalDisk,
+        journal,
         () -> shards.notifyListeners(ClusterListener::handleDiskFull),
         copies -> {
           network.setListener(this);

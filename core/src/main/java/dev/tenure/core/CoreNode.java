@@ -10,6 +10,7 @@ import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.EnabledFormat;
 import dev.tenure.core.cluster.placement.PlacementStatus;
 import dev.tenure.core.cluster.startup.StartPhase;
+import dev.tenure.core.log.journal.JournalLoader;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.model.Member;
@@ -133,9 +134,14 @@ public final class CoreNode {
    *     lacks; it must end this process
    */
   public void start(Consumer<String> onRefused) {
+    start(JournalLoader.start(context.config(), ports), onRefused);
+  }
+
+  /** The same, for a caller that has begun to read the {@code journal}. */
+  public void start(JournalLoader journal, Consumer<String> onRefused) {
     shardSet.getShards().forEach(shard -> shard.send(Shard::start));
     context.bucketGuard().scheduleCheck();
-    cluster.start(ports.journalDisk(), ports.network(), onRefused);
+    cluster.start(ports.journalDisk(), journal, ports.network(), onRefused);
   }
 
   /**

@@ -1,13 +1,16 @@
 package dev.tenure.node;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.core.CoreConfig;
 import dev.tenure.core.CoreNode;
 import dev.tenure.core.Readiness;
 import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.cluster.ClusterConfig;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.startup.DiskIdentity;
 import dev.tenure.core.cluster.startup.StartPhase;
 import dev.tenure.core.cluster.startup.TakeoverCheck;
+import dev.tenure.core.log.journal.JournalLoader;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
@@ -73,6 +76,7 @@ public final class Node implements AdminBackend {
   private final @Nullable ScriptApplication script;
   private final MemoryBudget memory;
   private final Gateway gateway;
+  private final CompletableFuture<JournalLoader> journal;
   private final StartTimeline timeline = new StartTimeline();
 
   /** Whether other nodes may serve the objects of the previous process. */
@@ -98,6 +102,8 @@ public final class Node implements AdminBackend {
     memory = config.createMemoryBudget(HeapGuard::hasRoomFor);
     adapters = Adapters.open(config);
     timeline.recordPhaseEnd("adapters");
+    ClusterConfig logConfig = createCoreConfig("").cluster();
+    journal = callOnLoop(() -> JournalLoader.start(logConfig, adapters.ports()));
     Optional<SocketHints> hints = SocketHints.load(adapters.dataDirectory().getSocketHintPath());
     takeover = hints.map(this::detectTakeover).orElse(CompletableFuture.completedFuture(true));
     try {
@@ -247,6 +253,10 @@ public final class Node implements AdminBackend {
     };
   }
 
+  private CoreConfig createCoreConfig(String applicationVersion) {
+    return config.createCoreConfig(applicationVersion, adapters.dataDirectory().getTotalBytes());
+  }
+
   private Running startCore(DiskIdentity identity, ClusterIdentity cluster) {
     var peer =
         new Peer(
@@ -257,9 +267,7 @@ public final class Node implements AdminBackend {
             peerAddress.toString(),
             adapters.fingerprint());
     adapters.network().setLocalPeer(peer);
-    var coreConfig =
-        config.createCoreConfig(
-            jar.getApplication().getVersion(), adapters.dataDirectory().getTotalBytes());
+    CoreConfig coreConfig = createCoreConfig(jar.getApplication().getVersion());
     var core =
         new CoreNode(adapters.ports(), cluster, peer, coreConfig, jar.getApplication(), memory);
     BucketClient adminBucket = adapters.createAdminBucketClient();
@@ -274,7 +282,7 @@ public final class Node implements AdminBackend {
     var started = new Running(core, peer, registry, fleet, new ObjectViewCollector(core));
     running = started;
     core.setStartListener(phase -> handlePhaseEnd(phase, identity));
-    core.start(this::stopAsRefused);
+    core.start(journal.join(), this::stopAsRefused);
     gateway.start(
         core.getShards().stream().map(Shard::getRouter).toList(),
         core::getReadiness,

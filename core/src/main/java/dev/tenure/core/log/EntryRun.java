@@ -39,13 +39,15 @@ public record EntryRun(long startOffset, List<LogEntry> entries) {
 
   /** Returns a run that does not retain the buffer from which this one was read. */
   public EntryRun copyEntries() {
-    return new EntryRun(
-        startOffset,
-        entries.stream()
-            .map(
-                entry ->
-                    new LogEntry(entry.createReader().readRaw(entry.length()), 0, entry.length()))
-            .toList());
+    var buffer = new byte[entries.stream().mapToInt(LogEntry::length).sum()];
+    var copies = new ArrayList<LogEntry>(entries.size());
+    int index = 0;
+    for (LogEntry entry : entries) {
+      System.arraycopy(entry.buffer(), entry.start(), buffer, index, entry.length());
+      copies.add(new LogEntry(buffer, index, entry.length()));
+      index += entry.length();
+    }
+    return new EntryRun(startOffset, copies);
   }
 
   public void write(ByteWriter writer) {

@@ -2,6 +2,7 @@ package dev.tenure.core.port;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One flat directory. Operations run and complete in submission order.
@@ -17,6 +18,11 @@ public interface Disk {
 
   /** Syncs a file and reads all of it, so that the content survives a later power loss. */
   void readFile(String name, Consumer<Result<byte[]>> callback);
+
+  /** The same, but the result may be {@code buffer} if that has the file's size. */
+  default void readFile(String name, byte @Nullable [] buffer, Consumer<Result<byte[]>> callback) {
+    readFile(name, callback);
+  }
 
   /**
    * Reads {@code length} bytes from {@code offset}, or fewer if the file ends before. This

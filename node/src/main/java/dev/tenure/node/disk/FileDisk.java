@@ -165,8 +165,13 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   @Override
   public void readFile(String name, Consumer<Result<byte[]>> callback) {
+    readFile(name, null, callback);
+  }
+
+  @Override
+  public void readFile(String name, byte @Nullable [] buffer, Consumer<Result<byte[]>> callback) {
     submitOperation(
-        orderedThread, () -> FileOperations.syncAndRead(directory.resolve(name)), callback);
+        orderedThread, () -> FileOperations.syncAndRead(directory.resolve(name), buffer), callback);
   }
 
   @Override

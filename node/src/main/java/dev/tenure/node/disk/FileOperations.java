@@ -14,6 +14,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Blocking file operations that survive a power loss once they return. */
 public final class FileOperations {
@@ -76,13 +77,14 @@ public final class FileOperations {
   }
 
   /** Syncs a file, which an earlier process may have left in the page cache, and reads it. */
-  static byte[] syncAndRead(Path path) throws IOException {
+  static byte[] syncAndRead(Path path, byte @Nullable [] buffer) throws IOException {
     try (var file = FileChannel.open(path, StandardOpenOption.READ)) {
       file.force(true);
       if (file.size() > Integer.MAX_VALUE - Long.BYTES) {
         throw new IOException(path + " is too large: size=" + file.size());
       }
-      var content = new byte[(int) file.size()];
+      byte[] content =
+          buffer != null && buffer.length == file.size() ? buffer : new byte[(int) file.size()];
       for (int index = 0; index < content.length; ) {
         int length = Math.min(MAX_TRANSFER_BYTES, content.length - index);
         int readBytes = file.read(ByteBuffer.wrap(content, index, length));

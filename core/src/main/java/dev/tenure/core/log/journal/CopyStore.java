@@ -51,15 +51,15 @@ public final class CopyStore {
   }
 
   public static void load(
-      ClusterContext context, Disk disk, Runnable onDiskFull, Consumer<CopyStore> onLoaded) {
-    new JournalLoader(
-            context,
-            disk,
-            content -> {
-              var store = new CopyStore(context, disk, content, onDiskFull);
-              store.unprovenCopies.load(content.copies(), () -> onLoaded.accept(store));
-            })
-        .load();
+      ClusterContext context,
+      JournalLoader loader,
+      Runnable onDiskFull,
+      Consumer<CopyStore> onLoaded) {
+    loader.awaitContent(
+        content -> {
+          var store = new CopyStore(context, loader.getDisk(), content, onDiskFull);
+          store.unprovenCopies.load(content.copies(), () -> onLoaded.accept(store));
+        });
   }
 
   /**

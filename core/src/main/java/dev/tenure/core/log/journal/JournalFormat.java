@@ -8,6 +8,7 @@ import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.FormatVersion;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +61,11 @@ public final class JournalFormat {
   /** Returns every valid frame. It throws only for an intact frame of an unknown format. */
   public static List<Frame> readFrames(byte[] content, long salt) {
     var frames = new ArrayList<Frame>();
+    forEachFrame(content, salt, frames::add);
+    return frames;
+  }
+
+  static void forEachFrame(byte[] content, long salt, Consumer<Frame> visitor) {
     int expectedIndex = 0;
     int index = 0;
     while (index + HEADER_BYTES <= content.length) {
@@ -69,12 +75,11 @@ public final class JournalFormat {
         index++;
       } else {
         List<Item> items = readItems(body);
-        frames.add(new Frame(index != expectedIndex, items, body.getIndex()));
+        visitor.accept(new Frame(index != expectedIndex, items, body.getIndex()));
         index = body.getIndex();
         expectedIndex = index;
       }
     }
-    return frames;
   }
 
   private static @Nullable ByteReader findBody(byte[] content, int index, long salt) {
@@ -94,7 +99,7 @@ public final class JournalFormat {
 
   private static List<Item> readItems(ByteReader body) {
     FormatVersion.requireReadable(body.readByte());
-    var items = new ArrayList<Item>();
+    var items = new ArrayList<Item>(4);
     while (body.hasRemaining()) {
       items.add(
           new Item(

@@ -1,42 +1,60 @@
 package dev.tenure.core.log.journal;
 
+import dev.tenure.core.cluster.ClusterConfig;
 import dev.tenure.core.cluster.ClusterContext;
+import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.log.EntryWindow;
-import dev.tenure.core.log.journal.JournalFormat.Frame;
-import dev.tenure.core.log.journal.JournalFormat.Item;
-import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.log.journal.DecodedFile.CopyKey;
+import dev.tenure.core.model.Pending;
 import dev.tenure.core.port.Disk;
+import dev.tenure.core.port.EventRecorder;
+import dev.tenure.core.port.Ports;
+import dev.tenure.core.port.Scheduler;
+import dev.tenure.core.port.TimedDisk;
 import dev.tenure.wire.MalformedDataException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Rebuilds the copies that earlier processes left in the journal. Files are read newest first,
- * because later ones tell which entries of earlier ones are trimmed. The heap gets the entries of
- * as many files as fit, and the others are only indexed. A file that the {@link JournalSummary}
- * lists is not read, and {@link CopyReader} finds any damage of it.
+ * Rebuilds the copies that earlier processes left in the journal. Files are decoded off the loop,
+ * and applied newest first, because later ones tell which entries of earlier ones are trimmed. It
+ * only reads, so it may run while the node checks its bucket.
+ *
+ * <p>If the journal fits in the heap, the heap gets this disk's own logs, whose objects the node is
+ * about to inherit, and only the end of each followed log, whose owner does the same. Of a longer
+ * journal it gets as many files as fit, which completes the index files of the followed logs. A
+ * file that the {@link JournalSummary} lists is then not read, and {@link CopyReader} finds any
+ * damage of it. Entries outside the heap are only indexed.
  *
  * <p>Corruption may hide the last entries of any copy, so it damages them all. A later marker
  * states a copy's true end and clears that; entries that are missing below it show as a gap.
+ *
+ * <p>Thread: the log's loop.
  */
-final class JournalLoader {
+public final class JournalLoader {
   private static final Logger LOGGER = LoggerFactory.getLogger(JournalLoader.class);
 
   /** Entries this far below later ones are evicted, because a gap takes memory too. */
   private static final long MAX_GAP = 1 << 24;
 
+  /** A spare, the last file that was written, and the one before it. */
+  private static final int FOLLOWED_FILE_COUNT = 3;
+
+  /** One is read while two are decoded. */
+  private static final int MAX_CONCURRENT_FILES = 3;
+
   record Content(
       List<JournalFile> files, long nextFileNumber, long markerFileNumber, List<LogCopy> copies) {}
-
-  private record CopyKey(IncarnationId incarnation, long copyId) {}
 
   /** What the files so far say about one copy. */
   private static final class LoadedCopy {
@@ -52,13 +70,24 @@ final class JournalLoader {
     }
   }
 
-  private final ClusterContext context;
+  private final ClusterConfig config;
+  private final Scheduler scheduler;
+  private final EventRecorder events;
   private final Disk disk;
-  private final Consumer<Content> onLoaded;
+  private final TimedDisk indexDisk;
+  private final Pending<Supplier<Content>> result = new Pending<>();
   private final Map<CopyKey, LoadedCopy> copies = new LinkedHashMap<>();
   private final List<JournalFile> readFiles = new ArrayList<>();
+
+  /** For each file in progress, newest first, the step that applies it. */
+  private final ArrayDeque<Pending<Runnable>> applySteps = new ArrayDeque<>();
+
+  /** New memory costs more than reading into it. */
+  private final ArrayDeque<byte[]> freeBuffers = new ArrayDeque<>();
+
+  private List<JournalFile> files = List.of();
+  private int nextFileIndex;
   private Map<String, byte[]> summary = Map.of();
-  private long nextFileNumber = 1;
   private long markerFileNumber;
 
   /** Of the latest corruption, as {@link #getPosition} orders them. */
@@ -67,76 +96,166 @@ final class JournalLoader {
   private long cachedWeight;
   private boolean isCacheFull;
 
-  JournalLoader(ClusterContext context, Disk disk, Consumer<Content> onLoaded) {
-    this.context = context;
-    this.disk = disk;
-    this.onLoaded = onLoaded;
+  private JournalLoader(ClusterConfig config, Ports ports) {
+    this.config = config;
+    scheduler = ports.scheduler();
+    events = ports.events();
+    disk = ports.journalDisk();
+    indexDisk = new TimedDisk(scheduler, ports.indexDisk());
   }
 
-  void load() {
+  public static JournalLoader start(ClusterConfig config, Ports ports) {
+    var loader = new JournalLoader(config, ports);
+    loader.listFiles();
+    return loader;
+  }
+
+  Disk getDisk() {
+    return disk;
+  }
+
+  /**
+   * A file of an unknown format throws only from here on, so that the node can first report that
+   * its cluster's format is too new.
+   */
+  void awaitContent(Consumer<Content> onLoaded) {
+    result.await(content -> onLoaded.accept(content.get()));
+  }
+
+  private void listFiles() {
     disk.listFiles(
-        result -> {
-          switch (result) {
-            case Disk.Success(List<String> names) ->
-                readFiles(
-                    names.stream()
-                        .flatMap(name -> JournalFile.parseName(name).stream())
-                        .sorted(Comparator.comparingLong(JournalFile::getNumber).reversed())
-                        .toList());
+        listing -> {
+          switch (listing) {
+            case Disk.Success(List<String> names) -> loadFiles(names);
             case Disk.Failure<List<String>> failure -> {
               LOGGER.error("cannot list the journal, retrying: {}", failure.reason());
-              context.scheduler().schedule(10 * ClusterContext.TICK_NANOS, this::load);
+              scheduler.schedule(10 * ClusterContext.TICK_NANOS, this::listFiles);
             }
           }
         });
   }
 
-  private void readFiles(List<JournalFile> files) {
-    if (files.size() <= JournalSummary.FILES_PER_WRITE) {
-      readNextFile(files.iterator());
+  private void loadFiles(List<String> names) {
+    files =
+        names.stream()
+            .flatMap(name -> JournalFile.parseName(name).stream())
+            .sorted(Comparator.comparingLong(JournalFile::getNumber).reversed())
+            .toList();
+    if (fitsInHeap() || files.size() <= JournalSummary.FILES_PER_WRITE) {
+      continueLoading();
       return;
     }
     JournalSummary.load(
-        context,
+        indexDisk,
         loaded -> {
           summary = loaded;
-          readNextFile(files.iterator());
+          continueLoading();
         });
   }
 
-  private void readNextFile(Iterator<JournalFile> files) {
-    if (!files.hasNext()) {
-      List<LogCopy> completed = copies.values().stream().map(this::completeCopy).toList();
-      copies.clear();
-      onLoaded.accept(
-          new Content(readFiles.reversed(), nextFileNumber, markerFileNumber, completed));
-      return;
-    }
+  private boolean fitsInHeap() {
+    return (long) files.size() * config.journalFileBytes() <= config.getCachedLogBytes();
+  }
 
-    JournalFile file = files.next();
-    nextFileNumber = Math.max(nextFileNumber, file.getNumber() + 1);
-    byte[] rows = summary.get(file.getName());
-    // A summary has no markers or commit marks, so intact later files must have stated them.
-    if (rows != null && markerFileNumber > 0 && corruptionPosition < 0) {
-      applySummary(file, rows);
-      context.scheduler().defer(() -> readNextFile(files));
+  private void continueLoading() {
+    long maxFileCount =
+        Math.clamp(config.heapLogBytes() / 2 / config.journalFileBytes(), 1, MAX_CONCURRENT_FILES);
+    while (nextFileIndex < files.size() && applySteps.size() < maxFileCount) {
+      JournalFile file = files.get(nextFileIndex);
+      byte[] rows = summary.get(file.getName());
+      if (rows != null && !applySteps.isEmpty()) {
+        break;
+      }
+      // A summary has no markers or commit marks, so intact later files must have stated them.
+      if (rows != null && markerFileNumber > 0 && corruptionPosition < 0) {
+        var step = new Pending<Runnable>();
+        applySteps.add(step);
+        scheduler.defer(() -> step.complete(() -> applySummary(file, rows)));
+      } else {
+        applySteps.add(decodeFile(file, selectCachedCopyIds()));
+      }
+      nextFileIndex++;
+    }
+    if (applySteps.isEmpty()) {
+      completeLoading();
       return;
     }
+    applySteps
+        .getFirst()
+        .await(
+            step -> {
+              applySteps.removeFirst();
+              step.run();
+              if (!result.isComplete()) {
+                continueLoading();
+              }
+            });
+  }
+
+  private LongPredicate selectCachedCopyIds() {
+    if (isCacheFull) {
+      return _ -> false;
+    }
+    return fitsInHeap() && nextFileIndex >= FOLLOWED_FILE_COUNT
+        ? copyId -> copyId == Lease.OWNER_COPY_ID
+        : _ -> true;
+  }
+
+  private Pending<Runnable> decodeFile(JournalFile file, LongPredicate isCopyIdCached) {
+    var step = new Pending<Runnable>();
     disk.readFile(
         file.getName(),
-        result -> {
-          switch (result) {
-            case Disk.Success(byte[] content) -> applyFile(file, content);
+        freeBuffers.poll(),
+        read -> {
+          switch (read) {
+            case Disk.Success(byte[] content) ->
+                scheduler.runUrgently(
+                    () -> decodeContent(file, content, isCopyIdCached),
+                    apply -> {
+                      if (!result.isComplete()) {
+                        freeBuffers.add(content);
+                      }
+                      step.complete(apply);
+                    });
             // The file is not in readFiles, so it is left on disk for a later start.
-            case Disk.Failure<byte[]> failure -> recordCorruption(file, 0, failure.reason());
+            case Disk.Failure<byte[]> failure ->
+                step.complete(() -> recordCorruption(file, 0, failure.reason()));
           }
-          readNextFile(files);
         });
+    return step;
+  }
+
+  /** Runs off the loop, and returns the step for the loop. */
+  private Runnable decodeContent(JournalFile file, byte[] content, LongPredicate isCopyIdCached) {
+    try {
+      var decoded = new DecodedFile(file, content, config.journalFileBytes(), isCopyIdCached);
+      return () -> applyFile(file, decoded);
+    } catch (MalformedDataException e) {
+      return () ->
+          result.complete(
+              () -> {
+                throw new MalformedDataException(
+                    "cannot read " + file.getName() + ": " + e.getMessage(), e);
+              });
+    }
+  }
+
+  private void completeLoading() {
+    freeBuffers.clear();
+    summary = Map.of();
+    var content =
+        new Content(
+            readFiles.reversed(),
+            files.isEmpty() ? 1 : files.getFirst().getNumber() + 1,
+            markerFileNumber,
+            copies.values().stream().map(this::completeCopy).toList());
+    copies.clear();
+    result.complete(() -> content);
   }
 
   /** A copy without a marker in the later files has been dropped. */
   private void applySummary(JournalFile file, byte[] rows) {
-    context.events().recordEvent("journal_file_skipped");
+    events.recordEvent("journal_file_skipped");
     readFiles.add(file);
     file.recordEviction();
     for (JournalSummary.Row row : JournalSummary.decodeRows(file, rows)) {
@@ -148,66 +267,55 @@ final class JournalLoader {
     }
   }
 
-  private void applyFile(JournalFile file, byte[] content) {
-    int damageEnd = JournalSectors.decodeInPlace(content);
-    List<Frame> frames;
-    try {
-      frames = JournalFormat.readFrames(content, file.getSalt());
-    } catch (MalformedDataException e) {
-      throw new MalformedDataException("cannot read " + file.getName() + ": " + e.getMessage(), e);
-    }
-
+  private void applyFile(JournalFile file, DecodedFile decoded) {
     readFiles.add(file);
-    int framesEnd = frames.isEmpty() ? 0 : frames.getLast().endIndex();
-    isCacheFull |= cachedWeight + framesEnd > context.config().getCachedLogBytes();
-    int startIndex = 0;
-    for (Frame frame : frames) {
+    isCacheFull |= cachedWeight + decoded.framesEnd > config.getCachedLogBytes();
+    if (decoded.framesEnd > 0) {
       markerFileNumber = Math.max(markerFileNumber, file.getNumber());
-      if (frame.followsCorruption()) {
-        recordCorruption(file, startIndex, "an invalid frame precedes a valid one");
-      }
-      var range = new Extent.FileRange(file, startIndex, frame.endIndex());
-      frame.items().forEach(item -> applyItem(range, item));
-      startIndex = frame.endIndex();
     }
+    if (decoded.corruptionIndex >= 0) {
+      recordCorruption(file, decoded.corruptionIndex, "an invalid frame precedes a valid one");
+    }
+    decoded.items.forEach(this::applyItem);
 
-    boolean hasDamagedEnd = damageEnd > framesEnd;
+    boolean hasDamagedEnd = decoded.damageEnd > decoded.framesEnd;
     if (hasDamagedEnd) {
-      recordCorruption(file, framesEnd, "a damaged sector follows the last valid frame");
+      recordCorruption(file, decoded.framesEnd, "a damaged sector follows the last valid frame");
     }
   }
 
-  private void applyItem(Extent.FileRange range, Item item) {
-    LoadedCopy loaded =
-        copies.computeIfAbsent(new CopyKey(item.incarnation(), item.copyId()), LoadedCopy::new);
-    EntryRun run = item.run();
-    if (item.kind() == JournalFormat.Kind.TRIMMED) {
-      loaded.trimmedOffset = Math.max(loaded.trimmedOffset, run.startOffset());
+  private void applyItem(DecodedFile.MergedItem item) {
+    LoadedCopy loaded = copies.computeIfAbsent(item.key, LoadedCopy::new);
+    Extent extent = item.extent;
+    if (item.kind == JournalFormat.Kind.TRIMMED) {
+      loaded.trimmedOffset = Math.max(loaded.trimmedOffset, extent.startOffset);
       return;
     }
 
-    loaded.copy.advanceCommitMark(item.commitMark());
-    loaded.copy.recordSyncedCommitMark(item.commitMark());
-    loaded.copy.recordSync(run.getEndOffset());
-    long position = getPosition(range.file(), range.endIndex() - 1);
-    if (item.kind() != JournalFormat.Kind.ENTRIES && position >= loaded.markerPosition) {
+    loaded.copy.advanceCommitMark(item.commitMark);
+    loaded.copy.recordSyncedCommitMark(item.commitMark);
+    loaded.copy.recordSync(extent.endOffset);
+    long position = getPosition(extent.file, extent.endIndex - 1);
+    if (item.kind != JournalFormat.Kind.ENTRIES && position >= loaded.markerPosition) {
       loaded.markerPosition = position;
-      loaded.isMarkedIntact = item.kind() == JournalFormat.Kind.MARKER;
+      loaded.isMarkedIntact = item.kind == JournalFormat.Kind.MARKER;
     }
-    if (run.entries().isEmpty() || run.getEndOffset() <= loaded.trimmedOffset) {
+    if (extent.endOffset <= Math.max(extent.startOffset, loaded.trimmedOffset)) {
       return;
     }
 
-    Extent extent =
-        loaded.copy.getExtents().addRun(range, run, context.config().journalFileBytes());
-    if (isCacheFull) {
-      range.file().recordEviction();
-      extent.recordCount += run.countRecords();
-      loaded.evictedEnd = Math.max(loaded.evictedEnd, run.getEndOffset());
-    } else {
+    loaded.copy.getExtents().addExtent(extent);
+    EntryRun run = item.cachedRun;
+    if (run != null && !isCacheFull) {
       cachedWeight += run.getWeight();
-      loaded.cachedRuns.add(run.copyEntries());
+      loaded.cachedRuns.add(run);
+      return;
     }
+    if (run != null) {
+      extent.recordCount = run.countRecords();
+    }
+    extent.file.recordEviction();
+    loaded.evictedEnd = Math.max(loaded.evictedEnd, extent.endOffset);
   }
 
   /** Runs are not in offset order in the journal, because a relocation repeats old ones. */
@@ -236,7 +344,7 @@ final class JournalLoader {
 
   private void recordCorruption(JournalFile file, int payloadIndex, String reason) {
     LOGGER.error("journal file is corrupt: file={}, reason={}", file.getName(), reason);
-    context.events().recordEvent("journal_corrupt");
+    events.recordEvent("journal_corrupt");
     corruptionPosition = Math.max(corruptionPosition, getPosition(file, payloadIndex));
   }
 }

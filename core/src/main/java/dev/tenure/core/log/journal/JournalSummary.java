@@ -4,6 +4,7 @@ import dev.tenure.core.bucket.Envelope;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.port.Disk;
+import dev.tenure.core.port.TimedDisk;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.MalformedDataException;
@@ -45,14 +46,12 @@ final class JournalSummary {
   }
 
   /** Passes on the encoded rows by file name, which are none if the summary is unreadable. */
-  static void load(ClusterContext context, Consumer<Map<String, byte[]>> callback) {
-    context
-        .indexDisk()
-        .readFile(
-            FILE_NAME,
-            result ->
-                callback.accept(
-                    result instanceof Disk.Success(byte[] stored) ? decode(stored) : Map.of()));
+  static void load(TimedDisk indexDisk, Consumer<Map<String, byte[]>> callback) {
+    indexDisk.readFile(
+        FILE_NAME,
+        result ->
+            callback.accept(
+                result instanceof Disk.Success(byte[] stored) ? decode(stored) : Map.of()));
   }
 
   private static Map<String, byte[]> decode(byte[] stored) {
