@@ -44,6 +44,7 @@ import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.SupportedVersions;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -67,7 +68,7 @@ import tools.jackson.databind.json.JsonMapper;
 public final class Node implements AdminBackend {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final long REPAIR_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final long TAKEOVER_CHECK_TIMEOUT_MILLIS = 1000;
+  private static final long TAKEOVER_CHECK_TIMEOUT_MILLIS = 2000;
   private static final long UNREGISTER_TIMEOUT_SECONDS = 5;
 
   private final NodeConfig config;
@@ -79,8 +80,7 @@ public final class Node implements AdminBackend {
   private final CompletableFuture<JournalLoader> journal;
   private final StartTimeline timeline = new StartTimeline();
 
-  /** Whether other nodes may serve the objects of the previous process. */
-  private final CompletableFuture<Boolean> takeover;
+  private final CompletableFuture<TakeoverCheck.Result> takeover;
 
   private final HostPort peerAddress;
   private final CompletableFuture<String> shutdownRequest = new CompletableFuture<>();
@@ -105,7 +105,10 @@ public final class Node implements AdminBackend {
     ClusterConfig logConfig = createCoreConfig("").cluster();
     journal = callOnLoop(() -> JournalLoader.start(logConfig, adapters.ports()));
     Optional<SocketHints> hints = SocketHints.load(adapters.dataDirectory().getSocketHintPath());
-    takeover = hints.map(this::detectTakeover).orElse(CompletableFuture.completedFuture(true));
+    takeover =
+        hints
+            .map(this::detectTakeover)
+            .orElse(CompletableFuture.completedFuture(TakeoverCheck.Result.TAKEN_OVER));
     try {
       Path path = config.getApplicationJar();
       if (ApplicationJar.hasEntry(path, Bundle.MANIFEST_NAME)) {
@@ -148,14 +151,22 @@ public final class Node implements AdminBackend {
     if (config.allowsAnonymous()) {
       LOG.info("--allow-anonymous is set: types without an access rule admit everyone");
     }
+    var origin =
+        new BucketOrigin(node.adapters.createAdminBucketClient(), config.getBucket().url());
+    // Only a new disk can create a cluster, which needs a store that has passed the probe.
+    CompletableFuture<DiskIdentity.Result> earlyIdentity =
+        Files.exists(node.adapters.dataDirectory().getJournalPath().resolve(DiskIdentity.FILE_NAME))
+            ? node.loadDiskIdentity(origin)
+            : null;
     node.openClientPort();
     node.timeline.recordPhaseEnd("ports");
     node.adapters.probe().waitUntilPassed();
     node.timeline.recordPhaseEnd("storeProbe");
-    var origin =
-        new BucketOrigin(node.adapters.createAdminBucketClient(), config.getBucket().url());
-    node.adoptPrefix(origin);
-    DiskIdentity.Loaded loaded = node.loadDiskIdentity();
+    DiskIdentity.Loaded loaded =
+        switch ((earlyIdentity != null ? earlyIdentity : node.loadDiskIdentity(origin)).join()) {
+          case DiskIdentity.Loaded result -> result;
+          case DiskIdentity.Refused(String reason) -> throw new OperatorException(reason);
+        };
     DiskIdentity identity = loaded.identity();
     node.timeline.recordPhaseEnd("identity");
     Running started = node.callOnLoop(() -> node.startCore(identity, loaded.cluster())).join();
@@ -182,7 +193,7 @@ public final class Node implements AdminBackend {
     return node;
   }
 
-  private CompletableFuture<Boolean> detectTakeover(SocketHints hints) {
+  private CompletableFuture<TakeoverCheck.Result> detectTakeover(SocketHints hints) {
     return adapters
         .loops()
         .log()
@@ -198,8 +209,8 @@ public final class Node implements AdminBackend {
   private void openClientPort() {
     takeover
         .thenAccept(
-            isTakenOver -> {
-              if (!isTakenOver) {
+            result -> {
+              if (result != TakeoverCheck.Result.TAKEN_OVER) {
                 gateway.beginHolding();
               }
             })
@@ -209,10 +220,11 @@ public final class Node implements AdminBackend {
     gateway.openPort();
   }
 
-  private void handlePhaseEnd(StartPhase phase, DiskIdentity identity) {
+  private void handlePhaseEnd(StartPhase phase, CoreNode core, DiskIdentity identity) {
     timeline.recordPhaseEnd(phase.getLogName());
     if (phase == StartPhase.MEMBERSHIP) {
-      gateway.beginServing(adapters.dataDirectory().getSocketHintPath(), identity.diskId());
+      gateway.beginServing(
+          core::getFleetSize, adapters.dataDirectory().getSocketHintPath(), identity.diskId());
     } else if (phase == StartPhase.PEER_CHECK) {
       timeline.logDurations();
     }
@@ -225,32 +237,28 @@ public final class Node implements AdminBackend {
             adapters.loops().log().schedule(REPAIR_POLL_NANOS, () -> watchForRepair(origin, core)));
   }
 
-  private void adoptPrefix(BucketOrigin origin) {
-    Optional<String> refusal = adapters.loops().log().startOperation(origin::adoptPrefix).join();
-    if (refusal.isPresent()) {
-      throw new OperatorException(refusal.get());
-    }
-  }
-
-  private DiskIdentity.Loaded loadDiskIdentity() {
+  /** Adopts the bucket's prefix first. */
+  private CompletableFuture<DiskIdentity.Result> loadDiskIdentity(BucketOrigin origin) {
     Ports ports = adapters.ports();
-    CompletableFuture<DiskIdentity.Result> result =
-        adapters
-            .loops()
-            .log()
-            .startOperation(
-                onResult ->
-                    DiskIdentity.load(
-                        ports.journalDisk(),
-                        ports.leaseBucket(),
-                        ports.scheduler(),
-                        ports.random(),
-                        config.getMaxFormat(),
-                        onResult));
-    return switch (result.join()) {
-      case DiskIdentity.Loaded loaded -> loaded;
-      case DiskIdentity.Refused(String reason) -> throw new OperatorException(reason);
-    };
+    return adapters
+        .loops()
+        .log()
+        .startOperation(
+            onResult ->
+                origin.adoptPrefix(
+                    refusal ->
+                        refusal
+                            .map(DiskIdentity.Refused::new)
+                            .ifPresentOrElse(
+                                onResult,
+                                () ->
+                                    DiskIdentity.load(
+                                        ports.journalDisk(),
+                                        ports.leaseBucket(),
+                                        ports.scheduler(),
+                                        ports.random(),
+                                        config.getMaxFormat(),
+                                        onResult))));
   }
 
   private CoreConfig createCoreConfig(String applicationVersion) {
@@ -281,7 +289,7 @@ public final class Node implements AdminBackend {
     var fleet = new FleetCollector(core, adminBucket, registry, this::collectStatus);
     var started = new Running(core, peer, registry, fleet, new ObjectViewCollector(core));
     running = started;
-    core.setStartListener(phase -> handlePhaseEnd(phase, identity));
+    core.setStartListener(phase -> handlePhaseEnd(phase, core, identity));
     core.start(journal.join(), this::stopAsRefused);
     gateway.start(
         core.getShards().stream().map(Shard::getRouter).toList(),
@@ -308,6 +316,11 @@ public final class Node implements AdminBackend {
       hasFailed = true;
       requestShutdown(cause);
     }
+  }
+
+  /** Whether the node recovers its previous process's log while that process's clients wait. */
+  public boolean isRecoveringUnderLoad() {
+    return takeover.getNow(TakeoverCheck.Result.TAKEN_OVER) == TakeoverCheck.Result.LOG_OPEN;
   }
 
   /** Starts the clean shutdown, unless it has started already. {@code cause} is logged. */

@@ -49,7 +49,10 @@ public final class NodeCommand implements Callable<Integer> {
       Thread.ofPlatform().daemon().start(AddressSpaceHolder::start);
     }
     HeapSizer.start();
-    WarmUp.startIfAffordable();
+    // A real recovery runs the same code, and needs the CPU.
+    if (!node.isRecoveringUnderLoad()) {
+      WarmUp.startIfAffordable();
+    }
     // Without the halt, the exit code after a signal would not tell a clean shutdown.
     Runtime.getRuntime()
         .addShutdownHook(

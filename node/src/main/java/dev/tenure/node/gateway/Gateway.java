@@ -138,9 +138,12 @@ public final class Gateway implements AutoCloseable {
     context.admission.beginHolding();
   }
 
-  /** Opens the sessions of {@code tenure.v1} sockets from now on, and stores the next hints. */
-  public void beginServing(Path hintPath, UUID diskId) {
-    context.admission.beginServing();
+  /**
+   * Opens the sessions of {@code tenure.v1} sockets from now on, and stores the next hints. It is
+   * called on the log's loop.
+   */
+  public void beginServing(Supplier<FleetSize> fleetSize, Path hintPath, UUID diskId) {
+    context.admission.beginServing(context.loop, fleetSize);
     context.shards.forEach(shard -> shard.loop.execute(shard::releaseHeldSockets));
     hintWriter.start(hintPath, () -> SocketHints.encode(diskId, context.placement.listObjects()));
   }

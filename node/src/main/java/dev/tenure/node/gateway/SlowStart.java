@@ -55,10 +55,8 @@ final class SlowStart {
     return true;
   }
 
-  /** Two thirds of a fleet must carry its load anyway, when a zone is lost. */
   private static boolean spreadsSockets(FleetSize fleet) {
-    return fleet.listedCount() < MIN_MEMBER_COUNT
-        || 3 * fleet.servingCount() >= 2 * fleet.listedCount();
+    return fleet.listedCount() < MIN_MEMBER_COUNT || fleet.areTwoThirdsServing();
   }
 
   boolean tryAdmitSocket() {

@@ -1,11 +1,14 @@
 package dev.tenure.node.gateway;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.core.FleetSize;
+import dev.tenure.core.port.Scheduler;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 final class SocketAdmission {
   /** After this time another node may well have taken over, so the clients search again. */
   static final Duration HOLD_TIMEOUT = Duration.ofSeconds(30);
+
+  /** How long the first nodes that serve leave the other sockets to nodes that are starting. */
+  static final Duration FLEET_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final long POLL_NANOS = Duration.ofMillis(20).toNanos();
 
   /** Two of these and the client's own backoff pass before it tries its preferred node again. */
   private static final long MIN_RETRY_AFTER_MILLIS = 500;
@@ -42,6 +50,7 @@ final class SocketAdmission {
   private final LongSupplier nanoClock;
   private volatile long holdDeadlineNanos;
   private volatile boolean isServing;
+  private volatile boolean admitsOtherObjects;
 
   SocketAdmission(SlowStart slowStart, @Nullable SocketHints hints, LongSupplier nanoClock) {
     this.slowStart = slowStart;
@@ -55,9 +64,20 @@ final class SocketAdmission {
     holdDeadlineNanos = nanoClock.getAsLong() + HOLD_TIMEOUT.toNanos();
   }
 
-  /** The first incarnation has joined the cluster. */
-  void beginServing() {
+  /** The first incarnation has joined the cluster. {@code scheduler} is the caller's loop. */
+  void beginServing(Scheduler scheduler, Supplier<FleetSize> fleetSize) {
+    pollFleet(scheduler, fleetSize, nanoClock.getAsLong() + FLEET_TIMEOUT.toNanos());
     isServing = true;
+  }
+
+  private void pollFleet(Scheduler scheduler, Supplier<FleetSize> fleetSize, long deadlineNanos) {
+    if (!isHolding()
+        || fleetSize.get().areTwoThirdsServing()
+        || nanoClock.getAsLong() - deadlineNanos >= 0) {
+      admitsOtherObjects = true;
+    } else {
+      scheduler.schedule(POLL_NANOS, () -> pollFleet(scheduler, fleetSize, deadlineNanos));
+    }
   }
 
   boolean isHolding() {
@@ -75,7 +95,7 @@ final class SocketAdmission {
       return Decision.REFUSE;
     } else if (isMove || (hints != null && hints.containsObject(objectId))) {
       return mayWait ? Decision.HOLD : Decision.ADMIT;
-    } else if ((isServing || !isFramed) && slowStart.tryAdmitSocket()) {
+    } else if ((admitsOtherObjects || !mayWait) && slowStart.tryAdmitSocket()) {
       return Decision.ADMIT;
     }
     return mayWait ? Decision.DELAY : Decision.REFUSE;

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Ties a data directory to one cluster, and names it for recoveries (R8). */
 public record DiskIdentity(UUID clusterId, UUID diskId) {
 
-  private static final String FILE_NAME = "disk.json";
+  public static final String FILE_NAME = "disk.json";
   private static final int MAX_CONCURRENT_REQUESTS = 32;
 
   public sealed interface Result {}

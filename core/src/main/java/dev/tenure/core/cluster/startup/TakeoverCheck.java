@@ -20,17 +20,24 @@ import java.util.function.Consumer;
 public final class TakeoverCheck {
   private TakeoverCheck() {}
 
-  /** Reports false if a log of {@code diskId} is still open, or if no other disk is a member. */
-  public static void detectTakeover(BucketClient bucket, UUID diskId, Consumer<Boolean> callback) {
+  public enum Result {
+    /** A log of the disk is still open, so no node serves its objects. */
+    LOG_OPEN,
+
+    /** The disk's logs are closed, and no other disk is a member. */
+    NO_OTHER_NODE,
+
+    TAKEN_OVER
+  }
+
+  public static void detectTakeover(BucketClient bucket, UUID diskId, Consumer<Result> callback) {
     MemberKeys.listMembers(
         bucket,
         members -> {
           List<Member> predecessors =
               members.stream().filter(member -> member.peer().diskId().equals(diskId)).toList();
-          if (predecessors.size() == members.size()) {
-            callback.accept(false);
-            return;
-          }
+          Result resultIfClosed =
+              predecessors.size() == members.size() ? Result.NO_OTHER_NODE : Result.TAKEN_OVER;
           var openMembers = new ArrayList<Member>();
           Countdown.runAll(
               predecessors,
@@ -43,7 +50,7 @@ public final class TakeoverCheck {
                         }
                         onDone.run();
                       }),
-              () -> callback.accept(openMembers.isEmpty()));
+              () -> callback.accept(openMembers.isEmpty() ? resultIfClosed : Result.LOG_OPEN));
         });
   }
 
