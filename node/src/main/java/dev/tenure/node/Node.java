@@ -131,6 +131,7 @@ public final class Node implements AdminBackend {
               adapters.loops(),
               memory,
               adapters.metrics().getTracer(),
+              adapters.metrics(),
               hints.orElse(null));
     } catch (IOException e) {
       throw new OperatorException(String.valueOf(e.getMessage()), e);

@@ -3,6 +3,7 @@ package dev.tenure.node.gateway;
 import dev.tenure.core.FleetSize;
 import dev.tenure.core.Readiness;
 import dev.tenure.core.memory.MemoryBudget;
+import dev.tenure.core.port.EventRecorder;
 import dev.tenure.core.session.routing.Router;
 import dev.tenure.node.app.ApplicationJar;
 import dev.tenure.node.common.OperatorException;
@@ -49,6 +50,7 @@ public final class Gateway implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
 
   private static final int ACCEPT_BACKLOG = 4096;
+  private static final long FLEET_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long CLOSE_TIMEOUT_SECONDS = 10;
 
   /**
@@ -87,10 +89,11 @@ public final class Gateway implements AutoCloseable {
       NodeLoops loops,
       MemoryBudget memory,
       @Nullable NodeTracer tracer,
+      EventRecorder events,
       @Nullable SocketHints hints)
       throws IOException {
     certificate = config.tls() == null ? null : ServerCertificate.load(config.tls());
-    context = new GatewayContext(config, jar, script, loops, memory, tracer, hints);
+    context = new GatewayContext(config, jar, script, loops, memory, tracer, events, hints);
     group = SocketTransport.createEventLoopGroup("gateway", config.threadCount());
     group.forEach(executor -> workers.put(executor, new IoWorker(context, (EventLoop) executor)));
     var socketMemory = new SocketMemory();
@@ -143,9 +146,16 @@ public final class Gateway implements AutoCloseable {
    * called on the log's loop.
    */
   public void beginServing(Supplier<FleetSize> fleetSize, Path hintPath, UUID diskId) {
-    context.admission.beginServing(context.loop, fleetSize);
+    context.admission.beginServing();
+    pollFleetSize(fleetSize);
     context.shards.forEach(shard -> shard.loop.execute(shard::releaseHeldSockets));
     hintWriter.start(hintPath, () -> SocketHints.encode(diskId, context.placement.listObjects()));
+  }
+
+  private void pollFleetSize(Supplier<FleetSize> fleetSize) {
+    if (context.admission.updateFleetSize(fleetSize.get())) {
+      context.loop.schedule(FLEET_POLL_NANOS, () -> pollFleetSize(fleetSize));
+    }
   }
 
   private void acceptConnection(Channel channel) {

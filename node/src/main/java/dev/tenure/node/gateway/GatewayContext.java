@@ -4,6 +4,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.core.Readiness;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.port.EventRecorder;
 import dev.tenure.core.session.output.OutputSocket;
 import dev.tenure.node.app.ApplicationJar;
 import dev.tenure.node.app.StaticPage;
@@ -38,6 +39,7 @@ final class GatewayContext {
 
   final MemoryBudget memory;
   final @Nullable NodeTracer tracer;
+  final EventRecorder events;
 
   final AtomicLong unwrittenOutputBytes = new AtomicLong();
   final SlowStart slowStart = new SlowStart();
@@ -61,9 +63,11 @@ final class GatewayContext {
       NodeLoops loops,
       MemoryBudget memory,
       @Nullable NodeTracer tracer,
+      EventRecorder events,
       @Nullable SocketHints hints) {
     admission = new SocketAdmission(slowStart, hints, System::nanoTime);
     this.tracer = tracer;
+    this.events = events;
     this.memory = memory;
     maxChannelBytes = memory.getCapacityBytes(MemoryPurpose.SOCKET) / 2;
     this.config = config;

@@ -206,6 +206,7 @@ final class HttpExchange {
         context.admission.decideSocket(
             objectRequest.objectId(), upgrade.isFramed(), WebSocketUpgrade.isMove(request));
     if (decision == SocketAdmission.Decision.REFUSE) {
+      context.events.recordEvent("socket_refused_at_start");
       sendProblem(context.admission.createRefusal());
     } else if (upgrade.isFramed()) {
       upgrade.setDecision(decision);

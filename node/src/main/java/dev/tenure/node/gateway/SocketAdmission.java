@@ -2,13 +2,11 @@ package dev.tenure.node.gateway;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.FleetSize;
-import dev.tenure.core.port.Scheduler;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +22,6 @@ final class SocketAdmission {
 
   /** How long the first nodes that serve leave the other sockets to nodes that are starting. */
   static final Duration FLEET_TIMEOUT = Duration.ofSeconds(5);
-
-  private static final long POLL_NANOS = Duration.ofMillis(20).toNanos();
 
   /** Two of these and the client's own backoff pass before it tries its preferred node again. */
   private static final long MIN_RETRY_AFTER_MILLIS = 500;
@@ -49,6 +45,7 @@ final class SocketAdmission {
   private final @Nullable SocketHints hints;
   private final LongSupplier nanoClock;
   private volatile long holdDeadlineNanos;
+  private long fleetDeadlineNanos;
   private volatile boolean isServing;
   private volatile boolean admitsOtherObjects;
 
@@ -64,20 +61,19 @@ final class SocketAdmission {
     holdDeadlineNanos = nanoClock.getAsLong() + HOLD_TIMEOUT.toNanos();
   }
 
-  /** The first incarnation has joined the cluster. {@code scheduler} is the caller's loop. */
-  void beginServing(Scheduler scheduler, Supplier<FleetSize> fleetSize) {
-    pollFleet(scheduler, fleetSize, nanoClock.getAsLong() + FLEET_TIMEOUT.toNanos());
+  /** The first incarnation has joined the cluster. */
+  void beginServing() {
+    fleetDeadlineNanos = nanoClock.getAsLong() + FLEET_TIMEOUT.toNanos();
     isServing = true;
   }
 
-  private void pollFleet(Scheduler scheduler, Supplier<FleetSize> fleetSize, long deadlineNanos) {
-    if (!isHolding()
-        || fleetSize.get().areTwoThirdsServing()
-        || nanoClock.getAsLong() - deadlineNanos >= 0) {
-      admitsOtherObjects = true;
-    } else {
-      scheduler.schedule(POLL_NANOS, () -> pollFleet(scheduler, fleetSize, deadlineNanos));
-    }
+  /** Follows {@link #beginServing} on its thread. Returns whether it needs a further call. */
+  boolean updateFleetSize(FleetSize fleet) {
+    admitsOtherObjects =
+        !isHolding()
+            || fleet.areTwoThirdsServing()
+            || nanoClock.getAsLong() - fleetDeadlineNanos >= 0;
+    return !admitsOtherObjects;
   }
 
   boolean isHolding() {

@@ -280,6 +280,7 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
   private void handleHello(ClientFrame.Hello hello) {
     SocketAdmission admission = connection.context.admission;
     if (decision == SocketAdmission.Decision.DELAY) {
+      connection.context.events.recordEvent("socket_delayed_at_start");
       fail(admission.createDelayError());
       return;
     }
@@ -290,6 +291,7 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
       return;
     }
     if (decision == SocketAdmission.Decision.HOLD) {
+      connection.context.events.recordEvent("socket_held_at_start");
       hold = new SocketHold(writer, admission.isServing() ? null : hello);
     }
     if (isHelloHeld()) {

@@ -76,6 +76,45 @@ class LongLogScenarioTest {
   }
 
   @Test
+  void restartLoadsTheOwnLogAndOnlyTheEndOfFollowedLogs() {
+    NoteFleet notes = writeLogsThatFitInTheHeap();
+    List<SimulatedNode> nodes = notes.fleet.getNodes();
+    long followingBytes = getLogHeapBytes(nodes.getFirst());
+    long ownBytes = nodes.getFirst().getLogStatus().retainedBytes();
+    nodes.forEach(SimulatedNode::kill);
+
+    nodes.getFirst().start();
+    notes.fleet.runFor(Duration.ofSeconds(2));
+
+    assertThat(getLogHeapBytes(nodes.getFirst())).isBetween(ownBytes, followingBytes * 2 / 3);
+    nodes.stream().skip(1).forEach(SimulatedNode::start);
+    notes.fleet.runUntilSettled(NoteFleet.TIMEOUT);
+    checkObjects(notes);
+    assertThat(notes.getEventCount("journal_file_skipped")).isZero();
+    assertThat(notes.getEventCount("tail_filled_from_segments")).isZero();
+  }
+
+  @Test
+  void restartedFollowersReadTheLogOfALostOwnerFromTheirJournals() {
+    NoteFleet notes = writeLogsThatFitInTheHeap();
+    notes.fleet.getNodes().forEach(SimulatedNode::kill);
+
+    notes.fleet.getNodes().stream().skip(1).forEach(SimulatedNode::start);
+    notes.fleet.runFor(Duration.ofSeconds(30));
+
+    checkObjects(notes);
+    assertThat(notes.getEventCount("tail_filled_from_segments")).isZero();
+    assertThat(notes.getEventCount("loss_declared")).isZero();
+  }
+
+  private NoteFleet writeLogsThatFitInTheHeap() {
+    NoteFleet notes = createFleet(3, 16L << 20, 64L << 20, 4L << 20);
+    writeRounds(notes, 8);
+    notes.fleet.runFor(Duration.ofSeconds(5));
+    return notes;
+  }
+
+  @Test
   void restartWithoutIndexFilesReadsTheJournal() {
     NoteFleet notes = writeLongLogs(1);
     SimulatedNode node = notes.fleet.getNodes().getFirst();
@@ -213,10 +252,15 @@ class LongLogScenarioTest {
   }
 
   private static NoteFleet createFleet(int nodeCount, long targetBytes, long maxBytes) {
+    return createFleet(nodeCount, targetBytes, maxBytes, HEAP_LOG_BYTES);
+  }
+
+  private static NoteFleet createFleet(
+      int nodeCount, long targetBytes, long maxBytes, long heapLogBytes) {
     return new NoteFleet(
         nodeCount,
         SimulationConfigs.createDefaultConfig(
-                Duration.ofMinutes(10), targetBytes, maxBytes, HEAP_LOG_BYTES)
+                Duration.ofMinutes(10), targetBytes, maxBytes, heapLogBytes)
             .cluster(),
         ActivationConfig.create(Duration.ofDays(1), null, 4L << 30, 0));
   }

@@ -1,0 +1,93 @@
+package dev.tenure.node.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.FleetSize;
+import dev.tenure.node.gateway.SocketAdmission.Decision;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class SocketAdmissionTest {
+  private static final List<ObjectId> OWN_IDS =
+      IntStream.range(0, 1000).mapToObj(index -> new ObjectId("board", "own" + index)).toList();
+  private static final ObjectId OTHER_ID = new ObjectId("board", "other");
+
+  private long nowNanos;
+  private Path hintPath;
+  private SocketAdmission admission;
+
+  @BeforeEach
+  void createAdmission(@TempDir Path directory) throws IOException {
+    hintPath =
+        Files.write(directory.resolve("hints"), SocketHints.encode(UUID.randomUUID(), OWN_IDS));
+    admission =
+        new SocketAdmission(
+            new SlowStart(), SocketHints.load(hintPath).orElseThrow(), () -> nowNanos);
+  }
+
+  private Decision decideSocket(ObjectId objectId) {
+    return admission.decideSocket(objectId, true, false);
+  }
+
+  @Test
+  void refusesAtOnceUntilItServesIfOtherNodesHaveTakenOver() {
+    assertThat(decideSocket(OWN_IDS.getFirst())).isEqualTo(Decision.REFUSE);
+    assertThat(decideSocket(OTHER_ID)).isEqualTo(Decision.REFUSE);
+
+    admission.beginServing();
+
+    assertThat(decideSocket(OWN_IDS.getFirst())).isEqualTo(Decision.ADMIT);
+    assertThat(decideSocket(OTHER_ID)).isEqualTo(Decision.ADMIT);
+  }
+
+  @Test
+  void holdsAllOwnSocketsAndDelaysTheOthersUntilTheTimeout() {
+    admission.beginHolding();
+
+    assertThat(OWN_IDS).map(this::decideSocket).containsOnly(Decision.HOLD);
+    assertThat(decideSocket(OTHER_ID)).isEqualTo(Decision.DELAY);
+    assertThat(admission.decideSocket(OWN_IDS.getFirst(), true, true)).isEqualTo(Decision.REFUSE);
+
+    nowNanos += SocketAdmission.HOLD_TIMEOUT.toNanos();
+
+    assertThat(decideSocket(OWN_IDS.getFirst())).isEqualTo(Decision.REFUSE);
+  }
+
+  @Test
+  void admitsOtherSocketsOnceTwoThirdsOfTheFleetServe() {
+    admission.beginHolding();
+    admission.beginServing();
+
+    assertThat(admission.updateFleetSize(new FleetSize(60, 39))).isTrue();
+    assertThat(decideSocket(OTHER_ID)).isEqualTo(Decision.DELAY);
+    assertThat(admission.updateFleetSize(new FleetSize(60, 40))).isFalse();
+    assertThat(decideSocket(OTHER_ID)).isEqualTo(Decision.ADMIT);
+  }
+
+  @Test
+  void limitsOnlyOtherSocketsIfTheFleetDoesNotReturn() {
+    admission.beginHolding();
+    admission.beginServing();
+    nowNanos += SocketAdmission.FLEET_TIMEOUT.toNanos();
+
+    assertThat(admission.updateFleetSize(new FleetSize(60, 1))).isFalse();
+    assertThat(OWN_IDS).map(this::decideSocket).containsOnly(Decision.HOLD);
+    assertThat(Stream.generate(() -> decideSocket(OTHER_ID)).limit(100))
+        .containsOnly(Decision.ADMIT);
+    assertThat(decideSocket(OTHER_ID)).isEqualTo(Decision.DELAY);
+  }
+
+  @Test
+  void ignoresTruncatedHints() throws IOException {
+    assertThat(SocketHints.load(Files.write(hintPath, new byte[5]))).isEmpty();
+  }
+}

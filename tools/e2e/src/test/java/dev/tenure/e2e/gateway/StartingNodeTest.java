@@ -1,0 +1,107 @@
+package dev.tenure.e2e.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.harness.cluster.ClusterOptions;
+import dev.tenure.harness.cluster.LocalCluster;
+import dev.tenure.harness.cluster.LocalNode;
+import dev.tenure.harness.cluster.Polling;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.HostError;
+import dev.tenure.wire.ServerFrame;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Sockets at a node that restarts after a crash, and cannot write its lease yet. */
+final class StartingNodeTest {
+  private static final String TARGET = "/objects/echo/a";
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  @TempDir private Path directory;
+
+  @Test
+  void holdsItsOwnSocketsAndDelaysOthersUntilItServes() throws IOException {
+    try (LocalCluster cluster = startCluster(1)) {
+      LocalNode node = cluster.getNodes().getFirst();
+      killNodeWithSocket(node);
+      startWithoutBucketWrites(cluster, node);
+      Polling.waitUntil("the node holds sockets", TIMEOUT, () -> requestUpgrade(node) == 101);
+
+      try (RawConnection own = RawConnection.openSession(node, TARGET, "");
+          RawConnection other = RawConnection.openSession(node, "/objects/echo/b", "")) {
+        own.writeFrames(new ClientFrame.Ping(7, true));
+        HostError refusal = other.readFrame(ServerFrame.Close.class).error();
+        assertThat(refusal.code()).isEqualTo("unavailable");
+        assertThat(refusal.retryAfterMillis()).isBetween(500L, 1000L);
+        assertThat(own.readFrame(ServerFrame.Pong.class).id()).isZero();
+        assertThat(own.readFrame(ServerFrame.Pong.class).id()).isZero();
+        assertThat(RawConnection.fetch(node, "GET /ready", "").status()).isEqualTo(503);
+        own.writeFrames(new ClientFrame.Send(1, 0, new byte[1]));
+
+        cluster.getEmulator().clearFaults();
+
+        assertThat(own.readFrame(ServerFrame.Confirm.class).number()).isEqualTo(1);
+        own.writeFrames(new ClientFrame.Ping(8));
+        assertThat(own.readFrame(ServerFrame.Pong.class).id()).isEqualTo(8);
+      }
+      Polling.waitUntil(
+          "both starts have logged their phases",
+          TIMEOUT,
+          () -> node.readLog().lines().filter(line -> line.contains("journalMillis")).count() == 2);
+    }
+  }
+
+  @Test
+  void refusesAtOnceIfAnotherNodeHasTakenOver() throws IOException {
+    try (LocalCluster cluster = startCluster(3)) {
+      LocalNode node = cluster.getNodes().getFirst();
+      killNodeWithSocket(node);
+      Polling.waitUntil(
+          "a peer has closed the log",
+          TIMEOUT,
+          () ->
+              cluster.getNodes().stream().anyMatch(peer -> peer.readLog().contains("log closed")));
+      startWithoutBucketWrites(cluster, node);
+      Polling.waitUntil("the port is open", TIMEOUT, () -> requestUpgrade(node) != 0);
+
+      assertThat(requestUpgrade(node)).isEqualTo(503);
+    }
+  }
+
+  private LocalCluster startCluster(int nodeCount) throws IOException {
+    return LocalCluster.start(
+        new ClusterOptions(directory)
+            .setNodeCount(nodeCount)
+            .setApplicationJar(EchoApplication.writeJar(directory)));
+  }
+
+  private static void killNodeWithSocket(LocalNode node) throws IOException {
+    try (RawConnection socket = RawConnection.openSession(node, TARGET, "")) {
+      socket.readFrame(ServerFrame.Welcome.class);
+      Polling.waitUntil(
+          "the hints have the disk id and one object",
+          TIMEOUT,
+          () -> node.getDataDirectory().resolve("socket-hints").toFile().length() == 24);
+      node.kill();
+    }
+  }
+
+  private static void startWithoutBucketWrites(LocalCluster cluster, LocalNode node) {
+    cluster
+        .getEmulator()
+        .setFaults("{\"outage\": \"writes\", \"nodes\": [\"%s\"]}".formatted(node.getName()));
+    node.start();
+  }
+
+  /** Returns the status, or 0 if the port is closed. */
+  private static int requestUpgrade(LocalNode node) {
+    try (RawConnection connection = RawConnection.connect(node)) {
+      return connection.requestUpgrade(TARGET, RawConnection.FRAMED).status();
+    } catch (IOException _) {
+      return 0;
+    }
+  }
+}
