@@ -32,6 +32,7 @@ import dev.tenure.core.log.journal.JournalLoader;
 import dev.tenure.core.log.journal.LogCopy;
 import dev.tenure.core.log.replication.Follower;
 import dev.tenure.core.log.replication.OwnerLog;
+import dev.tenure.core.model.FormerMember;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
@@ -45,6 +46,7 @@ import dev.tenure.core.shard.ShardSet;
 import dev.tenure.wire.FormatVersion;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -468,6 +470,7 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
     if (log != null && log.getIncarnation().equals(lease.incarnation())) {
       handleFenced("the lease is " + lease.state());
     }
+    shards.setFormerMembers(listFormerMembers());
     Runnable notifyListeners =
         () -> shards.notifyListeners(listener -> listener.handleLeaseRevoked(lease.incarnation()));
     if (lease.state() == Lease.State.REVOKED) {
@@ -479,7 +482,28 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
 
   private void handleMembersChanged() {
     detector.handleMembersChanged(getMembers());
+    shards.setFormerMembers(listFormerMembers());
     shards.setMembers(getMembers());
+  }
+
+  private List<FormerMember> listFormerMembers() {
+    if (membership.getListedMembers().size() == getMembers().size()) {
+      return List.of();
+    }
+    Set<Member> activeMembers = new HashSet<>(getMembers());
+    var formerMembers = new ArrayList<FormerMember>();
+    for (Member member : membership.getListedMembers()) {
+      if (activeMembers.contains(member)) {
+        continue;
+      }
+      LeaseDirectory.Observation known = leases.find(member.incarnation());
+      if (known == null || !known.getLease().isClosed()) {
+        formerMembers.add(new FormerMember(member, null));
+      } else if (known.getLease().state() != Lease.State.DRAINED) {
+        formerMembers.add(new FormerMember(member, known.getLease().getSuccession()));
+      }
+    }
+    return List.copyOf(formerMembers);
   }
 
   private void tick() {
@@ -496,6 +520,7 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
     }
     loaded.copies().tick();
     shards.reportProgress();
+    shards.setFormerMembers(listFormerMembers());
     shards.setWithdrawn(getImpairment() != null);
     if (++tickCount % TICKS_PER_GARBAGE_COLLECTION == 0) {
       loaded.copies().collectGarbage();

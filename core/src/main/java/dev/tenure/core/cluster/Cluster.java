@@ -1,10 +1,13 @@
 package dev.tenure.core.cluster;
 
+import dev.tenure.core.model.FormerMember;
+import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.model.Succession;
 import dev.tenure.core.model.Verdict;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Membership, leases, logs and their recovery, as objects and gateways use them. */
 public interface Cluster extends ClusterServices {
@@ -17,6 +20,16 @@ public interface Cluster extends ClusterServices {
    * list is immutable, and is the same instance until the members change. A member may be dead.
    */
   List<Member> getMembers();
+
+  /** Returns the incarnations that {@code members/} lists apart from {@link #getMembers}. */
+  List<FormerMember> getFormerMembers();
+
+  default @Nullable Member findMember(IncarnationId incarnation) {
+    return getMembers().stream()
+        .filter(member -> member.incarnation().equals(incarnation))
+        .findAny()
+        .orElse(null);
+  }
 
   /** Whether this node cannot serve, and so sends its clients away and claims no object. */
   boolean isWithdrawn();

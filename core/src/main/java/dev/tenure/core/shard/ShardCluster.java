@@ -6,6 +6,7 @@ import dev.tenure.core.cluster.ClusterListener;
 import dev.tenure.core.cluster.ClusterServices;
 import dev.tenure.core.log.LogPoint;
 import dev.tenure.core.log.TailPage;
+import dev.tenure.core.model.FormerMember;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
@@ -32,6 +33,7 @@ final class ShardCluster implements Cluster {
   private final LoopBound<ClusterServices> cluster;
   private final List<ClusterListener> listeners = new ArrayList<>();
   private List<Member> members = List.of();
+  private List<FormerMember> formerMembers = List.of();
   private boolean isWithdrawn;
   private boolean mayOwnObjects;
   private @Nullable ShardLog log;
@@ -56,6 +58,10 @@ final class ShardCluster implements Cluster {
   void setMembers(List<Member> newMembers) {
     members = newMembers;
     notifyListeners(ClusterListener::handleMembersChanged);
+  }
+
+  void setFormerMembers(List<FormerMember> newFormerMembers) {
+    formerMembers = newFormerMembers;
   }
 
   void setMayOwnObjects(boolean isPermitted) {
@@ -86,6 +92,11 @@ final class ShardCluster implements Cluster {
   @Override
   public List<Member> getMembers() {
     return members;
+  }
+
+  @Override
+  public List<FormerMember> getFormerMembers() {
+    return formerMembers;
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.tenure.core.cluster.ClusterListener;
 import dev.tenure.core.cluster.DrainControl;
 import dev.tenure.core.cluster.LogConsumer;
 import dev.tenure.core.log.replication.OwnerLog;
+import dev.tenure.core.model.FormerMember;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
@@ -40,6 +41,7 @@ public final class ShardSet implements LogConsumer {
   private final Scheduler logLoop;
   private final List<LoopBound<Shard>> shards = new ArrayList<>();
   private final List<Writer> writers = new ArrayList<>();
+  private List<FormerMember> formerMembers = List.of();
   private boolean wasWithdrawn;
 
   public ShardSet(Scheduler logLoop) {
@@ -91,6 +93,14 @@ public final class ShardSet implements LogConsumer {
 
   public void setMembers(List<Member> members) {
     sendToAll(cluster -> cluster.setMembers(members));
+  }
+
+  /** It is called on every tick. */
+  public void setFormerMembers(List<FormerMember> current) {
+    if (!current.equals(formerMembers)) {
+      formerMembers = current;
+      sendToAll(cluster -> cluster.setFormerMembers(current));
+    }
   }
 
   /** It is called on every tick. */

@@ -2,13 +2,11 @@ package dev.tenure.core.cluster.placement;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.cluster.NodeContext;
-import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.model.Rendezvous;
 import dev.tenure.core.port.ExpiringMap;
-import dev.tenure.wire.FormatVersion;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -35,8 +33,6 @@ public final class Placement {
   /** One of these that is a member again may be cut off, so it gets no object before it reports. */
   private final ExpiringMap<Peer, Boolean> revokedPeers;
 
-  private final ExpiringMap<IncarnationId, Member> recoveringMembers;
-
   private List<Member> knownMembers = List.of();
 
   public Placement(
@@ -46,7 +42,6 @@ public final class Placement {
     this.context = context;
     this.balancer = balancer;
     this.revokedPeers = new ExpiringMap<>(context.scheduler(), Duration.ofMinutes(10));
-    this.recoveringMembers = new ExpiringMap<>(context.scheduler(), Duration.ofSeconds(2));
   }
 
   public void handleMembersChanged() {
@@ -55,30 +50,11 @@ public final class Placement {
     Set<Member> current = new HashSet<>(knownMembers);
     previous.stream()
         .filter(member -> !current.contains(member))
-        .forEach(
-            member -> {
-              revokedPeers.put(member.peer(), true);
-              recoveringMembers.put(member.incarnation(), member);
-            });
+        .forEach(member -> revokedPeers.put(member.peer(), true));
   }
 
-  /**
-   * Returns the likely heir of an object whose owner has just been revoked (R22), or null for any
-   * other owner.
-   */
-  public @Nullable Member predictHeir(ObjectKey objectKey, String type, IncarnationId owner) {
-    Member revoked = recoveringMembers.get(owner);
-    if (revoked == null || context.enabledFormat().getVersion() < FormatVersion.SUCCESSION) {
-      return null;
-    }
-    List<Member> members =
-        context.cluster().getMembers().stream()
-            .filter(member -> !member.peer().equals(revoked.peer()) && canHost(member, type, 0))
-            .toList();
-    return members.stream()
-        .filter(member -> member.isOnDiskOf(revoked.peer()))
-        .findAny()
-        .orElseGet(() -> Rendezvous.chooseMember(objectKey, members, _ -> true));
+  public HeirPredictor createHeirPredictor(String type) {
+    return new HeirPredictor(context, member -> canHost(member, type, 0));
   }
 
   /** Returns the node that should activate an object, or null if no node can. */

@@ -31,6 +31,7 @@ import dev.tenure.core.object.ownership.ResidentFactory;
 import dev.tenure.core.object.ownership.ResidentObject;
 import dev.tenure.core.object.ownership.SchemaRefusal;
 import dev.tenure.core.peer.Service;
+import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.SlicedVisit;
 import dev.tenure.core.storage.history.HeldHeads;
 import dev.tenure.core.storage.history.HistoryResult;
@@ -157,10 +158,9 @@ public final class ObjectHost<R extends ResidentObject>
   }
 
   @Override
-  public void locate(ObjectId objectId, Hints hints, Consumer<Location<R>> callback) {
+  public Cancellable locate(ObjectId objectId, Hints hints, Consumer<Location<R>> callback) {
     if (current != null) {
-      current.locator().locate(objectId, hints, callback);
-      return;
+      return current.locator().locate(objectId, hints, callback);
     }
     Placement placement = host.placement();
     Member target =
@@ -175,6 +175,7 @@ public final class ObjectHost<R extends ResidentObject>
         target == null || hints.hopCount() >= Locator.MAX_HOP
             ? Locator.createFailure(ErrorCode.UNAVAILABLE, "the node has no lease")
             : new Remote<>(target, false));
+    return Cancellable.NONE;
   }
 
   @Override

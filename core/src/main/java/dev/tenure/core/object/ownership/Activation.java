@@ -77,6 +77,15 @@ public final class Activation<R extends ResidentObject> {
      */
     Optional<Location<R>> selectTakeoverPlacement(IncarnationId owner, int schemaVersion);
 
+    /** Whether the object of {@code owner} probably goes to an heir on another node. */
+    boolean hasOtherHeir(IncarnationId owner);
+
+    /**
+     * Returns the member of {@code owner} if the requests may go there without a read of its lease.
+     * Their gateways check the lease of a member that does not answer.
+     */
+    @Nullable Member findTrustedMember(IncarnationId owner);
+
     /** Makes {@link #selectPlacement} keep the object if this node can host it. */
     void preferLocalNode();
 
@@ -273,6 +282,12 @@ public final class Activation<R extends ResidentObject> {
     }
     IncarnationId owner = stored.head().owner();
     boolean isOwn = ownership.getLog().getIncarnation().equals(owner);
+    Member trusted =
+        owner == null || isOwn || !isSearching ? null : placer.findTrustedMember(owner);
+    if (trusted != null) {
+      reportOwner(trusted);
+      return;
+    }
     long inlineBytes = isOwn ? 0 : stored.head().manifest().inline().length();
     if (!ticket.getHeadShare().tryHold(owner, inlineBytes, this::searchHeadUnlessCancelled)) {
       host.recordEvent("head_dropped_for_memory");
@@ -347,8 +362,7 @@ public final class Activation<R extends ResidentObject> {
   }
 
   private boolean isMember(IncarnationId incarnation) {
-    return host.cluster().getMembers().stream()
-        .anyMatch(member -> member.incarnation().equals(incarnation));
+    return host.cluster().findMember(incarnation) != null;
   }
 
   /**
@@ -414,6 +428,7 @@ public final class Activation<R extends ResidentObject> {
     if (hasBaseState
         || remainingNanos <= 0
         || isCancelled
+        || placer.hasOtherHeir(Objects.requireNonNull(head.owner()))
         || placer
             .selectPlacement(
                 head.schemaVersion(), ownership.getLoader().estimateStateBytes(history), false)

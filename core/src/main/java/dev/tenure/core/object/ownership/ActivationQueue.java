@@ -109,6 +109,10 @@ final class ActivationQueue {
           - (headReads.waiting.containsKey(this) ? headReads.advanceNanos : readStartNanos);
     }
 
+    boolean isWaiting() {
+      return step != null && step.waiting.containsKey(this);
+    }
+
     void markUrgent() {
       isUrgent = true;
       if (step != null && step.waiting.containsKey(this)) {

@@ -58,12 +58,6 @@ public final class Inheritances {
         && isAccepting.getAsBoolean();
   }
 
-  /** Whether this incarnation is known to be an heir of {@code log} that still inherits. */
-  boolean hasLog(IncarnationId log) {
-    Inheritance inheritance = inheritances.get(log);
-    return inheritance != null && !inheritance.isFinishing;
-  }
-
   /** Makes the object unavailable, before it starts or a CAS of its head is sent. */
   void markUsed(IncarnationId log, ObjectKey objectKey) {
     Inheritance inheritance = getInheritance(log);

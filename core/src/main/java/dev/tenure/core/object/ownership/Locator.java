@@ -3,6 +3,7 @@ package dev.tenure.core.object.ownership;
 import static java.util.Objects.requireNonNull;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.core.cluster.placement.HeirPredictor;
 import dev.tenure.core.cluster.placement.Placement;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.IncarnationId;
@@ -56,6 +57,9 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
   /** A lookup that has waited for this long beside a failing lease shows an outage. */
   private static final long OUTAGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Far above the round trip in which a request that has timed out joins its lookup again. */
+  private static final long REJOIN_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final Ownership<R> ownership;
   private final HostContext<R> host;
   private final SequencedMap<ObjectId, Lookup> lookups = new LinkedHashMap<>();
@@ -94,24 +98,30 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
   }
 
   @Override
-  public void locate(ObjectId objectId, Hints hints, Consumer<Location<R>> callback) {
+  public Cancellable locate(ObjectId objectId, Hints hints, Consumer<Location<R>> callback) {
+    var waiter = new Waiter(hints, callback);
+    locate(objectId, waiter);
+    return waiter.callback == null ? Cancellable.NONE : waiter;
+  }
+
+  private void locate(ObjectId objectId, Waiter waiter) {
     R resident = findResident(objectId);
     if (resident != null) {
-      callback.accept(new Local<>(resident));
+      waiter.answer(new Local<>(resident));
       return;
     }
     Lookup lookup = lookups.get(objectId);
     if (ownership.isEnded()) {
-      callback.accept(createFailure(ErrorCode.UNAVAILABLE, "the node has lost its lease"));
+      waiter.answer(createFailure(ErrorCode.UNAVAILABLE, "the node has lost its lease"));
     } else if (waiterCount >= host.node().getShardShare(MAX_WAITER_COUNT)
         || (lookup == null && lookups.size() >= host.node().getShardShare(MAX_LOOKUP_COUNT))) {
       host.recordEvent("activation_refused");
-      callback.accept(createFailure(ErrorCode.OVERLOADED, "too many requests wait for activation"));
+      waiter.answer(createFailure(ErrorCode.OVERLOADED, "too many requests wait for activation"));
     } else if (lookup != null) {
-      lookup.addWaiter(hints, callback);
+      lookup.addWaiter(waiter);
     } else {
       lookup = new Lookup(objectId);
-      lookup.addWaiter(hints, callback);
+      lookup.addWaiter(waiter);
       lookup.start(null);
     }
   }
@@ -209,9 +219,13 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
     return ownership.getLog().isBucketFailing() && lookups.firstEntry().getValue().isStalled();
   }
 
-  private final class Waiter {
+  private final class Waiter implements Cancellable {
     final Hints hints;
-    final Consumer<Location<R>> callback;
+
+    /** Null once it has run or is cancelled. */
+    @Nullable Consumer<Location<R>> callback;
+
+    @Nullable Lookup lookup;
     Cancellable timeout = Cancellable.NONE;
 
     /** Whether the current activation may have read the bucket before this request arrived. */
@@ -221,18 +235,47 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
       this.hints = hints;
       this.callback = callback;
     }
+
+    void leaveLookup() {
+      if (lookup != null) {
+        lookup.waiters.remove(this);
+        lookup = null;
+        waiterCount--;
+        timeout.cancel();
+        timeout = Cancellable.NONE;
+      }
+    }
+
+    void answer(Location<R> location) {
+      Consumer<Location<R>> pending = callback;
+      cancel();
+      if (pending != null) {
+        pending.accept(location);
+      }
+    }
+
+    @Override
+    public void cancel() {
+      leaveLookup();
+      callback = null;
+    }
   }
 
   /** The requests for one object that is not running here, and the work that answers them. */
   private final class Lookup implements Activation.Placer<R> {
     private final ObjectId id;
     private final ObjectKey key;
+    private final HeirPredictor heirs;
     private final Set<Waiter> waiters = new LinkedHashSet<>();
     private final ActivationQueue.Ticket ticket = queue.createTicket();
     private final long startNanos = host.scheduler().getMonotonicNanos();
     private Hints hints = Hints.NONE;
     private boolean hasNewSocket;
     private boolean isAdopted;
+
+    /** Until then a request whose wait has timed out may still return. */
+    private long rejoinDeadlineNanos = startNanos;
+
     private LoadMemory memory;
     private @Nullable Activation<R> activation;
     private Cancellable searchTimer = Cancellable.NONE;
@@ -240,16 +283,18 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
     Lookup(ObjectId id) {
       this.id = id;
       this.key = ObjectKey.of(id);
+      this.heirs = host.placement().createHeirPredictor(id.type());
       this.memory = new LoadMemory(host, id, MemoryPurpose.LOAD);
       lookups.put(id, this);
     }
 
-    void addWaiter(Hints waiterHints, Consumer<Location<R>> callback) {
+    void addWaiter(Waiter waiter) {
+      Hints waiterHints = waiter.hints;
       if (waiterHints.hopCount() >= hints.hopCount()) {
         hints = waiterHints;
       }
       hasNewSocket |= waiterHints.isNewSocket();
-      var waiter = new Waiter(waiterHints, callback);
+      waiter.lookup = this;
       waiter.isLate = activation != null;
       waiters.add(waiter);
       waiterCount++;
@@ -383,24 +428,54 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
       if (recent != null || hints.hopCount() > 0 || ownership.getLog().isBucketFailing()) {
         return recent;
       }
+      Member heir = predictHeirFromHints();
+      if (heir != null && !isUnreachable(heir)) {
+        return host.placement().isOnLocalDisk(heir) ? null : new Remote<>(heir, false);
+      }
       return selectPlacement(0, 0, false)
           .filter(location -> location instanceof Remote<R>)
           .orElse(null);
     }
 
+    /** Only the heir has to read the head. */
+    private @Nullable Member predictHeirFromHints() {
+      if (hints.revokedTarget() != null) {
+        return heirs.predictHeir(key, hints.revokedTarget());
+      }
+      return hints.isResuming() ? heirs.predictHeirOfUnknownOwner(key) : null;
+    }
+
+    @Override
+    public @Nullable Member findTrustedMember(IncarnationId owner) {
+      // Commands and wake-ups have no link whose monitor would notice a revocation.
+      return hints.mayCreate()
+              && hints.hopCount() < FINAL_HOP
+              && !hints.unreachable().contains(owner)
+          ? host.cluster().findMember(owner)
+          : null;
+    }
+
     @Override
     public Optional<Location<R>> selectTakeoverPlacement(IncarnationId owner, int schemaVersion) {
-      Member heir = host.placement().predictHeir(key, id.type(), owner);
-      if (ownership.getInheritances().hasLog(owner)) {
+      Member heir = heirs.predictHeir(key, owner);
+      if (heir == null) {
+        return heirs.awaitsRestart(owner)
+            ? Optional.empty()
+            : selectPlacement(schemaVersion, 0, false);
+      } else if (host.placement().isOnLocalDisk(heir)) {
         // Any other node would return the request, so an heir that cannot host it releases first.
         preferLocalNode();
         return Optional.empty();
-      } else if (heir != null && host.placement().isOnLocalDisk(heir)) {
-        preferLocalNode();
-      } else if (heir != null && hints.hopCount() < FINAL_HOP && !isUnreachable(heir)) {
-        return Optional.of(new Remote<>(heir, false));
       }
-      return selectPlacement(schemaVersion, 0, false);
+      return hints.hopCount() < FINAL_HOP && !isUnreachable(heir)
+          ? Optional.of(new Remote<>(heir, false))
+          : Optional.empty();
+    }
+
+    @Override
+    public boolean hasOtherHeir(IncarnationId owner) {
+      Member heir = heirs.predictHeir(key, owner);
+      return heir == null ? heirs.awaitsRestart(owner) : !host.placement().isOnLocalDisk(heir);
     }
 
     @Override
@@ -411,7 +486,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
 
     @Override
     public boolean hasWaiters() {
-      return !waiters.isEmpty();
+      return !waiters.isEmpty() || host.scheduler().getMonotonicNanos() - rejoinDeadlineNanos < 0;
     }
 
     @Override
@@ -558,7 +633,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
     /** A repair or a forced deletion may have ended the damage before those requests were sent. */
     private void searchAgainForLateWaiters(Location<R> refusal) {
       List<Waiter> refused = waiters.stream().filter(waiter -> !waiter.isLate).toList();
-      refused.forEach(waiters::remove);
+      refused.forEach(Waiter::leaveLookup);
       waiters.forEach(waiter -> waiter.isLate = false);
       restartActivation();
       answerRemovedWaiters(refused, refusal);
@@ -574,30 +649,32 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
 
     private void answerWaiters(Location<R> location) {
       List<Waiter> answered = List.copyOf(waiters);
-      waiters.clear();
+      answered.forEach(Waiter::leaveLookup);
       answerRemovedWaiters(answered, location);
     }
 
     private void answerRemovedWaiters(List<Waiter> answered, Location<R> location) {
-      waiterCount -= answered.size();
       for (Waiter waiter : answered) {
-        waiter.timeout.cancel();
-        if (location instanceof Local<R>) {
+        if (location instanceof Local<R> && waiter.callback != null) {
           // An earlier waiter may have stopped the object already.
-          locate(id, waiter.hints, waiter.callback);
+          locate(id, waiter);
         } else {
-          waiter.callback.accept(location);
+          waiter.answer(location);
         }
       }
     }
 
+    /** A request whose own search for the head is stuck may succeed on another route. */
     private void expire(Waiter waiter) {
-      waiters.remove(waiter);
-      waiterCount--;
-      waiter.callback.accept(
-          createFailure(
+      HostError error =
+          HostError.of(
               ErrorCode.UNAVAILABLE,
-              "object " + id + " waits for the bucket or for the recovery of its last owner"));
+              "object " + id + " waits for the bucket or for the recovery of its last owner");
+      if (activation != null && (!activation.isSearching() || ticket.isWaiting())) {
+        rejoinDeadlineNanos = host.scheduler().getMonotonicNanos() + REJOIN_NANOS;
+        error = error.withRetryAfterMillis(PENDING_RETRY_MILLIS);
+      }
+      waiter.answer(new Failed<>(error));
     }
   }
 }

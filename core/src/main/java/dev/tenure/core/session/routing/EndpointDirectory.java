@@ -5,6 +5,7 @@ import dev.tenure.core.model.Member;
 import dev.tenure.core.object.ownership.ObjectDirectory;
 import dev.tenure.core.object.ownership.ObjectDirectory.Hints;
 import dev.tenure.core.object.ownership.ResidentObject;
+import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.session.endpoint.ObjectEndpoint;
 import dev.tenure.wire.HostError;
 import org.jspecify.annotations.Nullable;
@@ -23,17 +24,17 @@ interface EndpointDirectory {
   @Nullable ObjectEndpoint findResident(ObjectId objectId);
 
   /** Locates or activates an object. {@code callback} may run inside this call. */
-  void locate(ObjectId objectId, Hints hints, Callback callback);
+  Cancellable locate(ObjectId objectId, Hints hints, Callback callback);
 
   void expedite(ObjectId objectId);
 
-  default void findOrLocate(ObjectId objectId, Hints hints, Callback callback) {
+  default Cancellable findOrLocate(ObjectId objectId, Hints hints, Callback callback) {
     ObjectEndpoint resident = findResident(objectId);
-    if (resident != null) {
-      callback.handleLocal(resident);
-    } else {
-      locate(objectId, hints, callback);
+    if (resident == null) {
+      return locate(objectId, hints, callback);
     }
+    callback.handleLocal(resident);
+    return Cancellable.NONE;
   }
 
   /** The objects of the caller's own shard. */
@@ -45,8 +46,8 @@ interface EndpointDirectory {
     }
 
     @Override
-    public void locate(ObjectId objectId, Hints hints, Callback callback) {
-      directory.locate(
+    public Cancellable locate(ObjectId objectId, Hints hints, Callback callback) {
+      return directory.locate(
           objectId,
           hints,
           location -> {

@@ -434,6 +434,11 @@ final class FramedSession extends GatewaySession {
     return !sends.isEmpty() || !queries.isEmpty() || hasWaitingCalls || initialResendAgeMillis > 0;
   }
 
+  @Override
+  boolean isResuming() {
+    return lastPosition.sequence() > 0;
+  }
+
   private void expediteAttachment() {
     if (sends.size() + queries.size() == 1) {
       expediteLookup();

@@ -51,6 +51,10 @@ abstract sealed class GatewaySession extends RoutedWork
   private @Nullable Attachment attachment;
   private @Nullable SessionInput upstream;
   private @Nullable OutboundLink lastLink;
+
+  /** The id under which {@link #lastLink} has sent the attachment. */
+  private long lastLinkId;
+
   private boolean isPrincipalUnsent;
   private boolean hasBeenAttached;
   private boolean isClosed;
@@ -150,7 +154,7 @@ abstract sealed class GatewaySession extends RoutedWork
   @Override
   final void forward(OutboundLink link) {
     lastLink = link;
-    link.sendAttachment(this);
+    lastLinkId = link.sendAttachment(this);
   }
 
   /** Tells a lookup in progress, here or where the attachment was sent, that input now waits. */
@@ -346,6 +350,10 @@ abstract sealed class GatewaySession extends RoutedWork
     context.sessions.remove(this);
     handleEnded();
     countSavedState(-1);
+    cancelLocalLookup();
+    if (lastLink != null) {
+      lastLink.cancelAttachment(lastLinkId);
+    }
     SessionInput attached = upstream;
     upstream = null;
     if (attached != null) {

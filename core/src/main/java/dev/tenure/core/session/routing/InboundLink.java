@@ -6,6 +6,7 @@ import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.object.ownership.ObjectDirectory.Hints;
+import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.SlicedVisit;
 import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.Invocation;
@@ -24,8 +25,6 @@ import dev.tenure.wire.HostError;
 import dev.tenure.wire.ServerFrame;
 import dev.tenure.wire.ServerFrameCodec;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
@@ -69,14 +68,13 @@ final class InboundLink implements Relay {
   /** The sessions that are being attached, and that neither end has ended. */
   private final LongHashSet attachingIds = new LongHashSet();
 
-  /** What follows each lookup. A lookup outlasts the link and its reservations. */
-  private final Map<Object, Consumer<ObjectEndpoint>> lookupActions = new HashMap<>();
+  /** The lookups that have no result yet, by the id of their session or invocation. */
+  private final Long2ObjectHashMap<Lookup> lookups = new Long2ObjectHashMap<>();
 
   /** The last feed whose readers were detached, until a session joins any feed. */
   private long detachedFeedId = NO_FEED;
 
   private int silentTicks;
-  private boolean isClosed;
 
   InboundLink(RoutingContext context, LinkStream stream) {
     this.context = context;
@@ -330,39 +328,54 @@ final class InboundLink implements Relay {
   }
 
   private void locate(long id, ObjectId objectId, Hints hints, Consumer<ObjectEndpoint> action) {
-    Object lookupId = new Object();
-    lookupActions.put(lookupId, action);
-    context.directory.findOrLocate(
-        objectId,
-        hints,
-        new EndpointDirectory.Callback() {
-          @Override
-          public void handleLocal(ObjectEndpoint endpoint) {
-            Consumer<ObjectEndpoint> pending = lookupActions.remove(lookupId);
-            if (pending != null && !isClosed) {
-              pending.accept(endpoint);
-            }
-          }
+    cancelLookup(id);
+    var lookup = new Lookup(id, action);
+    lookups.put(id, lookup);
+    lookup.waiter = context.directory.findOrLocate(objectId, hints, lookup);
+  }
 
-          @Override
-          public void handleRedirect(Member member) {
-            lookupActions.remove(lookupId);
-            removeSession(id);
-            invocationMemory.release(id);
-            member.write(stream.beginMessage(OwnerMessage.REDIRECT, id));
-          }
+  private void cancelLookup(long id) {
+    Lookup lookup = lookups.remove(id);
+    if (lookup != null) {
+      lookup.waiter.cancel();
+    }
+  }
 
-          @Override
-          public void handleLookupFailure(HostError error) {
-            lookupActions.remove(lookupId);
-            removeSession(id);
-            invocationMemory.release(id);
-            error.writeTo(stream.beginMessage(OwnerMessage.LOOKUP_FAILED, id));
-          }
-        });
+  private final class Lookup implements EndpointDirectory.Callback {
+    private final long id;
+    private final Consumer<ObjectEndpoint> action;
+    private Cancellable waiter = Cancellable.NONE;
+
+    Lookup(long id, Consumer<ObjectEndpoint> action) {
+      this.id = id;
+      this.action = action;
+    }
+
+    @Override
+    public void handleLocal(ObjectEndpoint endpoint) {
+      lookups.remove(id);
+      action.accept(endpoint);
+    }
+
+    @Override
+    public void handleRedirect(Member member) {
+      member.write(beginRefusal(OwnerMessage.REDIRECT));
+    }
+
+    @Override
+    public void handleLookupFailure(HostError error) {
+      error.writeTo(beginRefusal(OwnerMessage.LOOKUP_FAILED));
+    }
+
+    private ByteWriter beginRefusal(OwnerMessage message) {
+      removeSession(id);
+      invocationMemory.release(id);
+      return stream.beginMessage(message, id);
+    }
   }
 
   private void removeSession(long id) {
+    cancelLookup(id);
     attachingIds.remove(id);
     sessions.remove(id);
     feedReaders.remove(id);
@@ -378,8 +391,8 @@ final class InboundLink implements Relay {
   }
 
   void close() {
-    isClosed = true;
-    lookupActions.clear();
+    lookups.values().forEach(lookup -> lookup.waiter.cancel());
+    lookups.clear();
     stream.close();
     outcomes.close();
     SlicedVisit.start(

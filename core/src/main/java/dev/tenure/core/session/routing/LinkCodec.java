@@ -58,7 +58,13 @@ final class LinkCodec {
       unreachable.add(new IncarnationId(reader.readUuid()));
     }
     return new Hints(
-        hopCount, unreachable, reader.readBoolean(), reader.readBoolean(), reader.readBoolean());
+        hopCount,
+        unreachable,
+        reader.readBoolean(),
+        reader.readBoolean(),
+        reader.readBoolean(),
+        false,
+        null);
   }
 
   static void writePrincipal(ByteWriter writer, Principal principal) {

@@ -84,12 +84,22 @@ final class OutboundLink {
     }
   }
 
-  void sendAttachment(GatewaySession session) {
+  /** Returns the id of the attachment. */
+  long sendAttachment(GatewaySession session) {
     long id = nextId++;
     attachments.put(id, new LinkAttachment(stream, id, session, () -> attachments.remove(id)));
     ByteWriter writer = stream.beginMessage(GatewayMessage.ATTACH, id);
     LinkCodec.writeTarget(writer, session.objectId, session.getHints());
     LinkCodec.writeAttachment(writer, session.createAttachment());
+    return id;
+  }
+
+  /** Ends the owner's wait for a session that has closed before it was attached. */
+  void cancelAttachment(long id) {
+    LinkAttachment attachment = attachments.get(id);
+    if (attachment != null) {
+      attachment.handleClosed(false);
+    }
   }
 
   void sendExpedite(ObjectId objectId) {

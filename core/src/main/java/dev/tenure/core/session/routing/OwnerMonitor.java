@@ -25,6 +25,9 @@ final class OwnerMonitor {
   private static final int CHECK_INTERVAL_TICKS = 4;
   private static final int UNREACHABLE_TICKS = 20;
 
+  /** Each shard of each gateway checks, and only a lost notice makes a check useful. */
+  private static final int MAX_LEASE_CHECK_INTERVAL_TICKS = 32;
+
   private final RoutingContext context;
   private final Member owner;
   private final LinkStream stream;
@@ -35,6 +38,10 @@ final class OwnerMonitor {
   /** For how long the owner has been paused while this node's bucket requests succeed. */
   private int pausedTicks;
 
+  /** Doubles with each check while the owner stays silent or paused. */
+  private int leaseCheckIntervalTicks = CHECK_INTERVAL_TICKS;
+
+  private long nextLeaseCheckTick;
   private long lastHeardNanos;
   private long lastAcknowledged;
   private boolean isConnected;
@@ -130,8 +137,14 @@ final class OwnerMonitor {
     if (isSuspected()) {
       probeIntermediary();
     }
-    // While this node is paused too, the bucket is down, and checks would only pile up.
-    if ((isSuspected() || isOwnerPaused) && !context.isPaused()) {
+    if (!isSuspected() && !isOwnerPaused) {
+      leaseCheckIntervalTicks = CHECK_INTERVAL_TICKS;
+      nextLeaseCheckTick = 0;
+    } else if (tickCount >= nextLeaseCheckTick && !context.isPaused()) {
+      // While this node is paused too, the bucket is down, and checks would only pile up.
+      nextLeaseCheckTick = tickCount + leaseCheckIntervalTicks;
+      leaseCheckIntervalTicks =
+          Math.min(2 * leaseCheckIntervalTicks, MAX_LEASE_CHECK_INTERVAL_TICKS);
       checkLease();
     }
   }

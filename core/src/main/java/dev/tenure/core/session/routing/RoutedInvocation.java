@@ -256,6 +256,7 @@ final class RoutedInvocation extends RoutedWork {
   private void finish(InvocationResult.Final outcome) {
     isFinished = true;
     table.remove(this);
+    cancelLocalLookup();
     boolean mayHaveWritten = wasInterrupted && !isRead();
     callback.handleOutcome(mayHaveWritten ? markAsUnknown(outcome) : outcome, ownerName);
     releaseResponseMemory();

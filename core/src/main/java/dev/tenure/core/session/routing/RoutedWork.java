@@ -1,10 +1,14 @@
 package dev.tenure.core.session.routing;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tenure.api.ObjectId;
+import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.ownership.ObjectDirectory;
 import dev.tenure.core.object.ownership.ObjectDirectory.Hints;
+import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.ObjectEndpoint;
 import dev.tenure.wire.ErrorCode;
@@ -12,6 +16,7 @@ import dev.tenure.wire.HostError;
 import dev.tenure.wire.Outcome;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +38,14 @@ abstract sealed class RoutedWork implements EndpointDirectory.Callback
   final ObjectId objectId;
   private final LinkTable links;
   private @Nullable ObjectKey objectKey;
+  private Cancellable localLookup = Cancellable.NONE;
+
+  /** The member that was last asked or named; null while the lookup is on this node. */
+  private @Nullable Member target;
+
+  /** The {@link #target} at the start of this search, if it is revoked. */
+  private @Nullable IncarnationId revokedTarget;
+
   private int hopCount;
   private int retryCount;
 
@@ -61,6 +74,11 @@ abstract sealed class RoutedWork implements EndpointDirectory.Callback
 
   /** Whether this node should activate the object if it has no owner. */
   boolean prefersLocalOwner() {
+    return false;
+  }
+
+  /** Whether the client has been connected to the object before it came to this node. */
+  boolean isResuming() {
     return false;
   }
 
@@ -102,18 +120,49 @@ abstract sealed class RoutedWork implements EndpointDirectory.Callback
       runLocally(resident);
       return;
     }
+    revokedTarget = isTargetRevoked() ? requireNonNull(target).incarnation() : null;
     Member cachedOwner = context.owners.findOwner(objectId);
     if (cachedOwner == null) {
       hopCount = 0;
       locateOnThisNode();
     } else {
       hopCount = 1;
-      links.submit(cachedOwner, this);
+      submitTo(cachedOwner);
     }
   }
 
+  private boolean isTargetRevoked() {
+    return target != null && context.owners.isRevoked(target);
+  }
+
+  private void submitTo(Member member) {
+    target = member;
+    links.submit(member, this);
+  }
+
   private void locateOnThisNode() {
-    getHomeDirectory().locate(objectId, getHints(), this);
+    target = null;
+    Cancellable started = getHomeDirectory().locate(objectId, getHints(), this);
+    // An answer inside that call may have started a later lookup.
+    if (!started.equals(Cancellable.NONE)) {
+      localLookup = started;
+    }
+  }
+
+  /** Removes finished work from the lookup on this node, if it waits for one. */
+  final void cancelLocalLookup() {
+    localLookup.cancel();
+  }
+
+  /** Asks the same node again, whose lookup has kept its position and its progress. */
+  private void rejoinLookup() {
+    if (isFinished() || context.cluster.isWithdrawn() || isTargetRevoked()) {
+      findOwner();
+    } else if (target == null) {
+      locateOnThisNode();
+    } else {
+      submitTo(target);
+    }
   }
 
   final Hints getHints() {
@@ -121,16 +170,25 @@ abstract sealed class RoutedWork implements EndpointDirectory.Callback
         this instanceof RoutedInvocation routed
             && routed.invocation instanceof Invocation.Call call
             && call.operation().equals(Invocation.Call.WAKE_UP_OPERATION);
+    // A node that has missed the revocation reads the lease of an unreachable owner.
+    List<IncarnationId> unreachable =
+        revokedTarget == null
+            ? links.getUnreachable()
+            : Stream.concat(links.getUnreachable().stream(), Stream.of(revokedTarget)).toList();
+    boolean isNewSocket = hopCount == 0 && prefersLocalOwner();
     return new Hints(
         hopCount,
-        links.getUnreachable(),
+        unreachable,
         !isWakeUp,
-        hopCount == 0 && prefersLocalOwner(),
-        isUrgent());
+        isNewSocket,
+        isUrgent(),
+        isNewSocket && isResuming(),
+        revokedTarget);
   }
 
   @Override
   public final void handleLocal(ObjectEndpoint endpoint) {
+    localLookup = Cancellable.NONE;
     context.owners.removeOwner(objectId);
     if (!isFinished()) {
       runLocally(endpoint);
@@ -139,27 +197,30 @@ abstract sealed class RoutedWork implements EndpointDirectory.Callback
 
   @Override
   public final void handleRedirect(Member member) {
+    localLookup = Cancellable.NONE;
     if (isFinished()) {
       return;
     }
     hopCount++;
     if (hopCount > MAX_HOP_COUNT || context.owners.isRevoked(member)) {
       context.events.recordEvent("routing_redirect_rejected");
+      target = member;
       retry();
     } else if (context.isLocal(member)) {
       locateOnThisNode();
     } else {
       context.owners.putOwner(objectId, member);
-      links.submit(member, this);
+      submitTo(member);
     }
   }
 
   @Override
   public void handleLookupFailure(HostError error) {
-    boolean isOutage =
-        error.hasCode(ErrorCode.UNAVAILABLE)
-            && error.retryAfterMillis() == ObjectDirectory.OUTAGE_RETRY_MILLIS;
-    if (isOutage && waitsOutOutage()) {
+    long retryMillis = error.hasCode(ErrorCode.UNAVAILABLE) ? error.retryAfterMillis() : 0;
+    boolean isOutage = retryMillis == ObjectDirectory.OUTAGE_RETRY_MILLIS;
+    if (retryMillis == ObjectDirectory.PENDING_RETRY_MILLIS) {
+      context.scheduler.defer(this::rejoinLookup);
+    } else if (isOutage && waitsOutOutage()) {
       context.owners.removeOwner(objectId);
       long delayNanos = TimeUnit.MILLISECONDS.toNanos(error.retryAfterMillis());
       context.scheduler.schedule(

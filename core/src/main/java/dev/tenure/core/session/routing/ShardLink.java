@@ -6,6 +6,7 @@ import dev.tenure.core.memory.ChargedQueue;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.object.ownership.ObjectDirectory.Hints;
+import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.FrameWeigher;
 import dev.tenure.core.session.endpoint.Invocation;
@@ -161,30 +162,62 @@ final class ShardLink implements EndpointDirectory {
   }
 
   @Override
-  public void locate(ObjectId objectId, Hints hints, Callback callback) {
-    var forwarder =
-        new Callback() {
-          @Override
-          public void handleLocal(ObjectEndpoint endpoint) {
-            toSockets.post(() -> callback.handleLocal(new Endpoint(endpoint)));
-          }
-
-          @Override
-          public void handleRedirect(Member member) {
-            toSockets.post(() -> callback.handleRedirect(member));
-          }
-
-          @Override
-          public void handleLookupFailure(HostError error) {
-            toSockets.post(() -> callback.handleLookupFailure(error));
-          }
-        };
-    toObjects.post(() -> homeDirectory.findOrLocate(objectId, hints, forwarder));
+  public Cancellable locate(ObjectId objectId, Hints hints, Callback callback) {
+    var lookup = new Lookup(callback);
+    toObjects.post(() -> lookup.waiter = homeDirectory.findOrLocate(objectId, hints, lookup));
+    return lookup;
   }
 
   @Override
   public void expedite(ObjectId objectId) {
     toObjects.post(() -> homeDirectory.expedite(objectId));
+  }
+
+  private final class Lookup implements Callback, Cancellable {
+    private final Callback callback;
+
+    /** Used on the object's shard only. */
+    private Cancellable waiter = Cancellable.NONE;
+
+    /** Used on the socket's shard only. */
+    private boolean isEnded;
+
+    Lookup(Callback callback) {
+      this.callback = callback;
+    }
+
+    @Override
+    public void handleLocal(ObjectEndpoint endpoint) {
+      postResult(() -> callback.handleLocal(new Endpoint(endpoint)));
+    }
+
+    @Override
+    public void handleRedirect(Member member) {
+      postResult(() -> callback.handleRedirect(member));
+    }
+
+    @Override
+    public void handleLookupFailure(HostError error) {
+      postResult(() -> callback.handleLookupFailure(error));
+    }
+
+    private void postResult(Runnable deliver) {
+      toSockets.post(
+          () -> {
+            if (!isEnded) {
+              isEnded = true;
+              deliver.run();
+            }
+          });
+    }
+
+    @Override
+    public void cancel() {
+      if (!isEnded) {
+        isEnded = true;
+        toObjects.post(() -> waiter.cancel());
+      }
+    }
   }
 
   private final class Endpoint implements ObjectEndpoint {

@@ -23,6 +23,7 @@ import dev.tenure.core.object.ownership.ObjectDirectory;
 import dev.tenure.core.object.ownership.ResidentObject;
 import dev.tenure.core.peer.LocalMessengers;
 import dev.tenure.core.peer.Messenger;
+import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.FrameTransport;
 import dev.tenure.core.port.PeerNetwork;
 import dev.tenure.core.port.Scheduler;
@@ -141,16 +142,17 @@ final class FakeNode implements ObjectDirectory<FakeNode.Resident> {
   }
 
   @Override
-  public void locate(ObjectId objectId, Hints hints, Consumer<Location<Resident>> callback) {
+  public Cancellable locate(ObjectId objectId, Hints hints, Consumer<Location<Resident>> callback) {
     lookupCount++;
     if (lookupFailureDelay != null) {
       HostError error = HostError.of(ErrorCode.UNAVAILABLE, "no node can run the object");
-      fleet.schedule(lookupFailureDelay.toNanos(), () -> callback.accept(new Failed<>(error)));
-      return;
+      return fleet.schedule(
+          lookupFailureDelay.toNanos(), () -> callback.accept(new Failed<>(error)));
     }
     Resident resident = findResident(objectId);
     callback.accept(
         resident != null ? new Local<>(resident) : new Remote<>(getRedirectTarget().member, true));
+    return Cancellable.NONE;
   }
 
   private FakeNode getRedirectTarget() {
