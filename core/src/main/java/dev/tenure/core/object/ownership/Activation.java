@@ -2,6 +2,7 @@ package dev.tenure.core.object.ownership;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
+import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.InvariantViolationException;
 import dev.tenure.core.model.Member;
@@ -55,12 +56,18 @@ public final class Activation<R extends ResidentObject> {
 
   private static final long REVOCATION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  /** Prefetched states cannot be evicted, and a recovery may wait minutes for a disk. */
+  /**
+   * Prefetched states cannot be evicted, and a recovery may wait minutes for a disk. After this
+   * time only those within a small quota are kept.
+   */
   private static final long PREFETCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private static final long TAKEOVER_POLL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   interface Placer<R> {
+    /** Returns a client whose priority follows that of the waiting requests. */
+    BucketClient getBucket();
+
     boolean hasWaiters();
 
     /**
@@ -143,7 +150,9 @@ public final class Activation<R extends ResidentObject> {
     this.ticket = ticket;
     this.ownership = ownership;
     this.host = ownership.getHost();
-    this.store = host.urgentStore().withHeadMemory(this::reserveHead);
+    HistoryStore prioritized = host.urgentStore().withBucket(placer.getBucket());
+    memory.setStore(prioritized);
+    this.store = prioritized.withHeadMemory(this::reserveHead);
     this.replacer = new HeadReplacer(host, store, key);
     this.id = id;
     this.key = key;
@@ -201,7 +210,7 @@ public final class Activation<R extends ResidentObject> {
     searchStartNanos = host.scheduler().getMonotonicNanos();
     new HeadSearch(
             ownership, store, id, key, () -> isCancelled || ownership.isEnded(), this::handleSearch)
-        .start(ticket::leaveStep);
+        .start(ticket::leaveLane);
   }
 
   /** Only a search can be refused, because a later step may have a load or a claim in progress. */
@@ -211,7 +220,7 @@ public final class Activation<R extends ResidentObject> {
       proceed.run();
       return;
     }
-    ticket.leaveStep();
+    ticket.leaveLane();
     memory.reserveHead(
         byteCount,
         proceed,
@@ -257,7 +266,7 @@ public final class Activation<R extends ResidentObject> {
 
   /** The head of a batch that is not committed is not claimed (R21). */
   private void route(StoredHead stored) {
-    ticket.leaveStep();
+    ticket.leaveLane();
     Consumer<HistoryResult<Optional<BatchRecord>>> onBatch =
         result -> {
           if (isCancelled || ownership.isEnded()) {
@@ -327,15 +336,12 @@ public final class Activation<R extends ResidentObject> {
     var isResolved = new Pending<Boolean>();
     isTakeover.await(_ -> watchDeletion(stored, isResolved));
     isTakeover.await(
-        _ ->
-            ticket.queueTakeover(
-                owner,
-                () -> {
-                  if (!closed.isComplete()) {
-                    prefetch(stored.head(), closed);
-                  }
-                  closed.await(result -> takeOver(stored, result));
-                }));
+        _ -> {
+          if (!closed.isComplete() && !hasBaseState && !placer.hasOtherHeir(owner)) {
+            ticket.queuePrefetch(owner, () -> prefetch(stored.head(), closed));
+          }
+          closed.await(result -> ticket.queueTakeover(owner, () -> takeOver(stored, result)));
+        });
     watchRevocation(owner, isMember ? REVOCATION_POLL_NANOS : 0, isTakeover);
     var local = new Member(ownership.getLog().getIncarnation(), host.cluster().getLocalPeer());
     new TailResolver(host.cluster(), key, stored.head())
@@ -424,26 +430,33 @@ public final class Activation<R extends ResidentObject> {
   /** All objects of one log share the timeout, so later requests do not fill the memory again. */
   private void prefetch(Head head, Pending<TailResolver.Result> closed) {
     var history = new History(key, head.manifest());
-    long remainingNanos = PREFETCH_TIMEOUT_NANOS - ticket.getStepAgeNanos();
-    if (hasBaseState
-        || remainingNanos <= 0
+    long remainingNanos = PREFETCH_TIMEOUT_NANOS - ticket.getLaneAgeNanos();
+    if (remainingNanos <= 0
         || isCancelled
         || placer.hasOtherHeir(Objects.requireNonNull(head.owner()))
         || placer
             .selectPlacement(
                 head.schemaVersion(), ownership.getLoader().estimateStateBytes(history), false)
             .isPresent()) {
+      ticket.releaseSlot();
       return;
     }
     host.recordEvent("state_prefetched");
-    loadState(history);
+    loadState(history)
+        .await(
+            _ -> {
+              if (!closed.isComplete()) {
+                ticket.releaseSlot();
+              }
+            });
     prefetchTimer = host.scheduler().schedule(remainingNanos, () -> dropPrefetchedState(closed));
   }
 
   private void dropPrefetchedState(Pending<TailResolver.Result> closed) {
     baseState.await(
         _ -> {
-          if (!closed.isComplete()) {
+          if (!closed.isComplete()
+              && !ticket.tryRetainPrefetch(memory.getReservation().getByteCount())) {
             host.recordEvent("prefetch_dropped");
             memory.getReservation().release();
             baseState = new Pending<>();
@@ -640,8 +653,9 @@ public final class Activation<R extends ResidentObject> {
   }
 
   /**
-   * Polls the head while requests wait, until {@code isDone} completes. A head that {@code
-   * isReplacement} accepts completes it with false, and goes to {@code onReplaced}.
+   * Polls the head while requests wait and the bucket has room, until {@code isDone} completes. A
+   * head that {@code isReplacement} accepts completes it with false, and goes to {@code
+   * onReplaced}.
    */
   private void watchHead(
       Pending<Boolean> isDone, Predicate<Head> isReplacement, Consumer<StoredHead> onReplaced) {
@@ -663,7 +677,7 @@ public final class Activation<R extends ResidentObject> {
             .schedule(
                 TAKEOVER_POLL_NANOS,
                 () -> {
-                  if (placer.hasWaiters()) {
+                  if (placer.hasWaiters() && !store.getBucket().isCongested()) {
                     store.readHead(key, onHead);
                   } else if (!ownership.isEnded()) {
                     watchHead(isDone, isReplacement, onReplaced);

@@ -5,100 +5,153 @@ import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.port.Scheduler;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets the activations that a write or a request waits for pass those that only idle sockets wait
- * for. After a failover the latter are the large majority.
+ * Admits activations to their two costly stages, the head's read and the takeover. Those that a
+ * write or a request waits for go first, then those of idle sockets, which after a failover are the
+ * large majority. A prefetch for an idle socket needs a bucket without congestion.
  *
- * <p>An activation waits while too many, of either kind, are at the same step. An urgent one does
- * so only before its head's read, and only if that read would wait in the bucket client. Here it
- * can still be abandoned, and does not delay the later requests of the activations that have
- * started.
+ * <p>Invariant: a takeover that is blocked, as by a recovery that waits for disks, soon delays only
+ * the idle ones of the same log.
  *
  * <p>Thread: the event loop.
  */
 final class ActivationQueue {
-  /** For each step, on all shards together. */
+  /** For each stage and each lane, on all shards together. */
   static final int MAX_RUNNING_COUNT = 32;
 
-  /** Far above the latency of a GET from a bucket without a queue. */
-  private static final long SLOW_READ_NANOS = 300_000_000;
+  /** The same for a congested bucket, where more would only lengthen its queue. */
+  private static final int MAX_CONGESTED_COUNT = 8;
 
-  private final class Step {
+  /** A takeover that runs for longer gives up its slot in the stage. */
+  private static final long TAKEOVER_SLOT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** Neither the end of a congestion nor that of a slot's time is an event. */
+  private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** Far above the latency of a GET from a bucket without a queue. */
+  private static final long SLOW_READ_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  /** The tickets of one stage that one fault can block together. */
+  private final class Lane {
+    final Stage stage;
     final long startNanos = scheduler.getMonotonicNanos();
     final Set<Ticket> running = new HashSet<>();
-    final LinkedHashMap<Ticket, Runnable> waiting = new LinkedHashMap<>();
+    final SequencedSet<Ticket> waiting = new LinkedHashSet<>();
 
-    /** The part of {@link #waiting} that starts first. */
-    final LinkedHashSet<Ticket> urgent = new LinkedHashSet<>();
-
-    /** When the first of {@link #waiting} became the first. */
+    /** When a ticket last started, or {@link #waiting} was last empty. */
     long advanceNanos;
 
-    void start(Ticket ticket) {
-      urgent.remove(ticket);
-      Runnable action = waiting.remove(ticket);
-      if (action != null) {
-        running.add(ticket);
-        if (equals(headReads)) {
-          ticket.readStartNanos = scheduler.getMonotonicNanos();
-        }
-        action.run();
-      }
-    }
-
-    void startUrgent() {
-      while (!urgent.isEmpty()
-          && (running.size() < maxRunningCount
-              || !equals(headReads)
-              || !isBucketBacklogged.getAsBoolean())) {
-        start(urgent.getFirst());
-      }
-    }
-
-    void startWaiting() {
-      if (!urgent.isEmpty()) {
-        advanceNanos = scheduler.getMonotonicNanos();
-        startUrgent();
-      }
-      while (running.size() < maxRunningCount && !waiting.isEmpty()) {
-        advanceNanos = scheduler.getMonotonicNanos();
-        start(waiting.firstEntry().getKey());
-      }
-    }
-
-    boolean isEmpty() {
-      return running.isEmpty() && waiting.isEmpty();
+    Lane(Stage stage) {
+      this.stage = stage;
     }
   }
 
-  /** One activation's position in the queue. It is at one step at a time. */
+  private final class Stage {
+    final long slotNanos;
+
+    /** The running tickets that count against the stage's limits, oldest first. */
+    final SequencedSet<Ticket> slots = new LinkedHashSet<>();
+
+    final SequencedSet<Ticket> urgentWaiting = new LinkedHashSet<>();
+
+    /** The lanes with waiting tickets, in the order of their turns. */
+    final SequencedSet<Lane> waitingLanes = new LinkedHashSet<>();
+
+    boolean isAdmitting;
+    boolean isPollScheduled;
+
+    Stage(long slotNanos) {
+      this.slotNanos = slotNanos;
+    }
+
+    void startWaiting() {
+      if (isAdmitting) {
+        return;
+      }
+      isAdmitting = true;
+      long nowNanos = scheduler.getMonotonicNanos();
+      while (!slots.isEmpty() && nowNanos - slots.getFirst().startNanos >= slotNanos) {
+        slots.removeFirst();
+      }
+      for (Ticket next = findNextTicket(); next != null; next = findNextTicket()) {
+        next.start();
+      }
+      isAdmitting = false;
+      if (!waitingLanes.isEmpty() && !isPollScheduled) {
+        isPollScheduled = true;
+        scheduler.schedule(
+            POLL_NANOS,
+            () -> {
+              isPollScheduled = false;
+              startWaiting();
+            });
+      }
+    }
+
+    private @Nullable Ticket findNextTicket() {
+      boolean isCongested = isBucketCongested.getAsBoolean();
+      if (!urgentWaiting.isEmpty()) {
+        return !isCongested || slots.size() < maxRunningCount + maxCongestedCount
+            ? urgentWaiting.getFirst()
+            : null;
+      }
+      if (slots.size() < (isCongested ? maxCongestedCount : maxRunningCount)) {
+        for (Lane lane : waitingLanes) {
+          Ticket first = lane.waiting.getFirst();
+          if (lane.running.size() < maxRunningCount && !(isCongested && first.isPrefetch)) {
+            return first;
+          }
+        }
+      }
+      return null;
+    }
+  }
+
+  /** One activation's position in the queue. It is in one lane at a time. */
   final class Ticket {
     private final HeadQuota.Share headShare = headQuota.createShare();
-    private @Nullable Step step;
+    private @Nullable Lane lane;
+    private Runnable action = () -> {};
     private boolean isUrgent;
-    private long readStartNanos = scheduler.getMonotonicNanos();
+    private boolean isPrefetch;
+    private long retainedBytes;
+    private long startNanos = scheduler.getMonotonicNanos();
 
-    void queueHeadRead(Runnable action) {
-      leaveStep();
-      enterStep(headReads, action);
+    void queueHeadRead(Runnable onAdmitted) {
+      leaveLane();
+      enterLane(headReads, false, false, onAdmitted);
     }
 
-    /** Each log has its own step, so that a recovery that waits for disks delays no other. */
-    void queueTakeover(IncarnationId formerOwner, Runnable action) {
-      leaveStep();
-      enterStep(takeovers.computeIfAbsent(formerOwner, _ -> new Step()), action);
+    /** Queues the load of a state while the log of {@code formerOwner} is being recovered. */
+    void queuePrefetch(IncarnationId formerOwner, Runnable onAdmitted) {
+      leaveLane();
+      enterLane(getTakeoverLane(formerOwner), true, false, onAdmitted);
     }
 
-    /** Returns for how long this ticket's step has not been empty, or 0 outside a step. */
-    long getStepAgeNanos() {
-      return step == null ? 0 : scheduler.getMonotonicNanos() - step.startNanos;
+    /** One whose prefetch has started goes first, because it holds memory. */
+    void queueTakeover(IncarnationId formerOwner, Runnable onAdmitted) {
+      boolean hasPrefetched = isPrefetch && lane != null && !isWaiting();
+      if (hasPrefetched && isUrgent) {
+        isPrefetch = false;
+        onAdmitted.run();
+      } else {
+        leaveLane();
+        enterLane(getTakeoverLane(formerOwner), false, hasPrefetched, onAdmitted);
+      }
+    }
+
+    /** Returns for how long this ticket's lane has not been empty, or 0 outside a lane. */
+    long getLaneAgeNanos() {
+      return lane == null ? 0 : scheduler.getMonotonicNanos() - lane.startNanos;
     }
 
     /**
@@ -106,18 +159,18 @@ final class ActivationQueue {
      */
     long getReadDelayNanos() {
       return scheduler.getMonotonicNanos()
-          - (headReads.waiting.containsKey(this) ? headReads.advanceNanos : readStartNanos);
+          - (headReads.waiting.contains(this) ? headReads.advanceNanos : startNanos);
     }
 
     boolean isWaiting() {
-      return step != null && step.waiting.containsKey(this);
+      return lane != null && lane.waiting.contains(this);
     }
 
     void markUrgent() {
       isUrgent = true;
-      if (step != null && step.waiting.containsKey(this)) {
-        step.urgent.add(this);
-        step.startUrgent();
+      if (lane != null && isWaiting()) {
+        lane.stage.urgentWaiting.add(this);
+        lane.stage.startWaiting();
       }
     }
 
@@ -125,59 +178,114 @@ final class ActivationQueue {
       return headShare;
     }
 
-    /** Ends an activation. The ticket may serve another. */
-    void release() {
-      leaveStep();
-      headShare.release();
+    /** Returns whether a prefetched state may wait for its recovery until {@link #release}. */
+    boolean tryRetainPrefetch(long byteCount) {
+      if (totalRetainedBytes + byteCount > maxRetainedBytes) {
+        return false;
+      }
+      totalRetainedBytes += byteCount;
+      retainedBytes += byteCount;
+      return true;
     }
 
-    void leaveStep() {
-      Step left = step;
+    /** Tells that this ticket needs the bucket no longer. It still counts in its lane. */
+    void releaseSlot() {
+      if (lane != null && lane.stage.slots.remove(this)) {
+        deferAdmission(lane.stage);
+      }
+    }
+
+    /** Ends an activation. The ticket may serve another. */
+    void release() {
+      leaveLane();
+      headShare.release();
+      totalRetainedBytes -= retainedBytes;
+      retainedBytes = 0;
+    }
+
+    void leaveLane() {
+      Lane left = lane;
       if (left == null) {
         return;
       }
-      step = null;
+      stopWaiting(left);
+      lane = null;
+      action = () -> {};
       left.running.remove(this);
-      left.waiting.remove(this);
-      left.urgent.remove(this);
-      if (left.isEmpty()) {
-        takeovers.values().remove(left);
-      } else if (!left.waiting.isEmpty()) {
-        scheduler.defer(left::startWaiting);
+      left.stage.slots.remove(this);
+      if (left.running.isEmpty() && left.waiting.isEmpty()) {
+        takeoverLanes.values().remove(left);
       }
+      deferAdmission(left.stage);
     }
 
-    private void enterStep(Step next, Runnable action) {
-      step = next;
+    private void enterLane(
+        Lane next, boolean isNextPrefetch, boolean isFirst, Runnable onAdmitted) {
+      lane = next;
+      action = onAdmitted;
+      isPrefetch = isNextPrefetch;
       if (next.waiting.isEmpty()) {
         next.advanceNanos = scheduler.getMonotonicNanos();
       }
-      next.waiting.put(this, action);
+      if (isFirst) {
+        next.waiting.addFirst(this);
+      } else {
+        next.waiting.addLast(this);
+      }
+      next.stage.waitingLanes.add(next);
       if (isUrgent) {
-        markUrgent();
-      } else if (next.running.size() + next.waiting.size() <= maxRunningCount) {
-        next.start(this);
+        next.stage.urgentWaiting.add(this);
+      }
+      next.stage.startWaiting();
+    }
+
+    private void start() {
+      Lane current = Objects.requireNonNull(lane);
+      stopWaiting(current);
+      if (!current.waiting.isEmpty()) {
+        current.stage.waitingLanes.addLast(current);
+      }
+      startNanos = scheduler.getMonotonicNanos();
+      current.advanceNanos = startNanos;
+      current.running.add(this);
+      current.stage.slots.add(this);
+      action.run();
+    }
+
+    private void stopWaiting(Lane current) {
+      current.waiting.remove(this);
+      current.stage.urgentWaiting.remove(this);
+      if (current.waiting.isEmpty()) {
+        current.stage.waitingLanes.remove(current);
       }
     }
   }
 
   private final Scheduler scheduler;
   private final int maxRunningCount;
-  private final BooleanSupplier isBucketBacklogged;
-  private final Step headReads;
+  private final int maxCongestedCount;
+  private final long maxRetainedBytes;
+  private final BooleanSupplier isBucketCongested;
   private final HeadQuota headQuota;
-  private final Map<IncarnationId, Step> takeovers = new HashMap<>();
+  private final Lane headReads;
+  private final Stage takeovers = new Stage(TAKEOVER_SLOT_NANOS);
+  private final Map<IncarnationId, Lane> takeoverLanes = new HashMap<>();
+  private long totalRetainedBytes;
 
+  /** {@code maxRetainedBytes} is the node's limit for {@link Ticket#tryRetainPrefetch}. */
   ActivationQueue(
       Scheduler scheduler,
       MemoryBudget budget,
       int shardCount,
-      BooleanSupplier isBucketBacklogged) {
-    this.isBucketBacklogged = isBucketBacklogged;
+      long maxRetainedBytes,
+      BooleanSupplier isBucketCongested) {
+    this.isBucketCongested = isBucketCongested;
     this.scheduler = scheduler;
-    this.headReads = new Step();
+    this.headReads = new Lane(new Stage(Long.MAX_VALUE));
     this.headQuota = new HeadQuota(scheduler, budget, shardCount);
     this.maxRunningCount = Math.ceilDiv(MAX_RUNNING_COUNT, shardCount);
+    this.maxCongestedCount = Math.ceilDiv(MAX_CONGESTED_COUNT, shardCount);
+    this.maxRetainedBytes = maxRetainedBytes / shardCount;
   }
 
   /**
@@ -185,12 +293,22 @@ final class ActivationQueue {
    * its head's owner.
    */
   boolean hasBacklog(IncarnationId formerOwner) {
-    return takeovers.containsKey(formerOwner)
+    return takeoverLanes.containsKey(formerOwner)
         || !headReads.waiting.isEmpty()
         || headReads.running.stream().anyMatch(read -> read.getReadDelayNanos() > SLOW_READ_NANOS);
   }
 
   Ticket createTicket() {
     return new Ticket();
+  }
+
+  private Lane getTakeoverLane(IncarnationId formerOwner) {
+    return takeoverLanes.computeIfAbsent(formerOwner, _ -> new Lane(takeovers));
+  }
+
+  private void deferAdmission(Stage stage) {
+    if (!stage.waitingLanes.isEmpty()) {
+      scheduler.defer(stage::startWaiting);
+    }
   }
 }

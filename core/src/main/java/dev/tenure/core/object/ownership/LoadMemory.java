@@ -28,6 +28,7 @@ public final class LoadMemory {
   private final MemoryBudget budget;
   private final ObjectId objectId;
   private final MemoryPurpose purpose;
+  private HistoryStore store;
   private Reservation reservation;
   private @Nullable Reservation smallLoadBuffers;
   private @Nullable Reservation headReservation;
@@ -49,7 +50,12 @@ public final class LoadMemory {
     this.budget = host.node().memory().getBudget();
     this.objectId = objectId;
     this.purpose = purpose;
+    this.store = host.urgentStore();
     this.reservation = new Reservation(budget, purpose);
+  }
+
+  void setStore(HistoryStore newStore) {
+    store = newStore;
   }
 
   /** Makes builds fail with {@code UNREADABLE} instead of retrying a blob without end. */
@@ -293,7 +299,7 @@ public final class LoadMemory {
             },
             failsOnUnreadableBlobs ? host::probeBucket : null);
     builder.buildState(
-        host.urgentStore().withLoadLimit(limit),
+        store.withLoadLimit(limit),
         result -> {
           reservation.resizeTo(
               !isClosed && result instanceof HistoryResult.Success<ObjectState>(ObjectState state)

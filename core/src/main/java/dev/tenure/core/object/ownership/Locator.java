@@ -3,6 +3,8 @@ package dev.tenure.core.object.ownership;
 import static java.util.Objects.requireNonNull;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.bucket.Priority;
 import dev.tenure.core.cluster.placement.HeirPredictor;
 import dev.tenure.core.cluster.placement.Placement;
 import dev.tenure.core.memory.MemoryPurpose;
@@ -20,8 +22,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -43,6 +45,12 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
 
   private static final int MAX_LOOKUP_COUNT = 40_000;
 
+  /**
+   * For each shard. These still try the bucket in an outage, which may concern only other keys.
+   * More would pile up until they exclude the lookups of running objects.
+   */
+  private static final int MAX_OUTAGE_LOOKUP_COUNT = 8;
+
   /** From this hop on, a node claims what it can host, so that differing views cannot loop. */
   private static final int FINAL_HOP = 2;
 
@@ -54,15 +62,22 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
   /** Far above the 99th percentile of a GET, so that peers are asked only if the bucket fails. */
   private static final long SEARCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
-  /** A lookup that has waited for this long beside a failing lease shows an outage. */
+  /** The same while the bucket is congested, or while reads of other keys succeed. */
+  private static final long BUSY_SEARCH_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A lookup that an outage has interrupted waits for this long in all before it is refused. */
   private static final long OUTAGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Far above the round trip in which a request that has timed out joins its lookup again. */
   private static final long REJOIN_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** Prefetched states that outlast their timeout may hold this share of the memory limit. */
+  private static final int RETAINED_PREFETCH_DIVISOR = 32;
+
   private final Ownership<R> ownership;
   private final HostContext<R> host;
-  private final SequencedMap<ObjectId, Lookup> lookups = new LinkedHashMap<>();
+  private final BucketClient bucket;
+  private final Map<ObjectId, Lookup> lookups = new LinkedHashMap<>();
 
   /** Recent answers that repeat: the error of a damaged history, or the target of a handover. */
   private final ExpiringMap<ObjectId, Location<R>> recentAnswers;
@@ -78,12 +93,14 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
   public Locator(Ownership<R> ownership) {
     this.ownership = ownership;
     this.host = ownership.getHost();
+    this.bucket = host.node().objectBucket();
     this.queue =
         new ActivationQueue(
             host.scheduler(),
             host.node().memory().getBudget(),
             host.cluster().getLocalPeer().getShardCount(),
-            host.urgentStore()::isBacklogged);
+            host.config().memoryLimitBytes() / RETAINED_PREFETCH_DIVISOR,
+            bucket::isCongested);
     this.schemaRefusals = new ExpiringMap<>(host.scheduler(), SchemaRefusal.LIFETIME);
     this.loggedSchemaRefusals = new ExpiringMap<>(host.scheduler(), Duration.ofSeconds(10));
     this.recentAnswers = new ExpiringMap<>(host.scheduler(), Duration.ofSeconds(1));
@@ -130,7 +147,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
   public void expedite(ObjectId objectId) {
     Lookup lookup = lookups.get(objectId);
     if (lookup != null) {
-      lookup.ticket.markUrgent();
+      lookup.markUrgent();
     }
   }
 
@@ -150,7 +167,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
     lookup.hints = new Hints(FINAL_HOP, List.of(), false);
     lookup.isAdopted = true;
     lookup.releaseResources();
-    lookup.ticket.markUrgent();
+    lookup.markUrgent();
     lookup.start(head);
   }
 
@@ -211,12 +228,8 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
     return new Failed<>(HostError.of(code, message));
   }
 
-  /**
-   * Whether new lookups leave the bucket alone. The oldest one keeps trying, and ends the outage
-   * for them, so lookups cannot pile up until they exclude those of running objects.
-   */
   private boolean isInOutage() {
-    return ownership.getLog().isBucketFailing() && lookups.firstEntry().getValue().isStalled();
+    return bucket.getReadProgress().isOutage() || bucket.getWriteProgress().isOutage();
   }
 
   private final class Waiter implements Cancellable {
@@ -268,6 +281,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
     private final HeirPredictor heirs;
     private final Set<Waiter> waiters = new LinkedHashSet<>();
     private final ActivationQueue.Ticket ticket = queue.createTicket();
+    private final BucketClient.Task requests = new BucketClient.Task(bucket);
     private final long startNanos = host.scheduler().getMonotonicNanos();
     private Hints hints = Hints.NONE;
     private boolean hasNewSocket;
@@ -301,8 +315,13 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
       waiter.timeout =
           host.scheduler().schedule(host.config().locateTimeout().toNanos(), () -> expire(waiter));
       if (waiterHints.isUrgent()) {
-        ticket.markUrgent();
+        markUrgent();
       }
+    }
+
+    void markUrgent() {
+      requests.setPriority(Priority.URGENT);
+      ticket.markUrgent();
     }
 
     void start(@Nullable StoredHead knownHead) {
@@ -313,7 +332,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
       activation = null;
       ClaimedObject<R> stopping = ownership.findObject(id);
       if (stopping != null) {
-        scheduleSearch(SEARCH_DELAY_NANOS);
+        scheduleSearch();
         stopping.awaitEnding(_ -> start(null));
         return;
       }
@@ -322,7 +341,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
         complete(answer);
         return;
       }
-      if (knownHead == null && isInOutage() && !equals(lookups.firstEntry().getValue())) {
+      if (knownHead == null && isInOutage() && lookups.size() > MAX_OUTAGE_LOOKUP_COUNT) {
         host.recordEvent("lookup_without_bucket");
         if (!ownership.getOwnerSearch().findOwner(id, this::completeOrRestart)) {
           complete(refuseInOutage());
@@ -332,9 +351,9 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
 
       activation =
           new Activation<>(ownership, id, key, this, memory, ticket, this::handleActivation);
-      scheduleSearch(SEARCH_DELAY_NANOS);
+      scheduleSearch();
       activation.start(knownHead);
-      if (ownership.getLog().isBucketFailing()) {
+      if (isInOutage()) {
         answerWithoutBucket();
       }
     }
@@ -365,19 +384,28 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
       return host.scheduler().getMonotonicNanos() - startNanos >= OUTAGE_DELAY_NANOS;
     }
 
-    private void scheduleSearch(long delayNanos) {
-      searchTimer = host.scheduler().schedule(delayNanos, this::searchIfReadIsLate);
+    private void scheduleSearch() {
+      searchTimer =
+          host.scheduler()
+              .schedule(
+                  SEARCH_DELAY_NANOS,
+                  () -> {
+                    scheduleSearch();
+                    if (isInOutage() || isReadStuck()) {
+                      answerWithoutBucket();
+                    }
+                  });
     }
 
     /** A queue that advances is no failure, and each lookup in it would call every peer. */
-    private void searchIfReadIsLate() {
-      long remainingNanos = SEARCH_DELAY_NANOS - ticket.getReadDelayNanos();
-      if (remainingNanos > 0 && !ownership.getLog().isBucketFailing()) {
-        scheduleSearch(remainingNanos);
-      } else {
-        scheduleSearch(SEARCH_DELAY_NANOS);
-        answerWithoutBucket();
-      }
+    private boolean isReadStuck() {
+      long silenceNanos =
+          host.scheduler().getMonotonicNanos() - bucket.getReadProgress().getLastSuccessNanos();
+      long delayNanos = ticket.getReadDelayNanos();
+      long stalledNanos = Math.min(delayNanos, silenceNanos);
+      return bucket.isCongested()
+          ? stalledNanos >= BUSY_SEARCH_DELAY_NANOS
+          : stalledNanos >= SEARCH_DELAY_NANOS || delayNanos >= BUSY_SEARCH_DELAY_NANOS;
     }
 
     /** The activation or the release continues after its waiters have an answer. */
@@ -386,7 +414,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
           owner -> {
             if (owner.isPresent()) {
               answerWaiters(new Remote<>(owner.get(), true));
-            } else if (!waiters.isEmpty() && isStalled() && ownership.getLog().isBucketFailing()) {
+            } else if (!waiters.isEmpty() && isStalled() && isInOutage()) {
               answerWaiters(refuseInOutage());
             }
           };
@@ -400,7 +428,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
     private void completeOrRestart(Optional<Member> owner) {
       if (owner.isPresent()) {
         complete(new Remote<>(owner.get(), true));
-      } else if (ownership.getLog().isBucketFailing()) {
+      } else if (isInOutage()) {
         complete(refuseInOutage());
       } else {
         start(null);
@@ -425,7 +453,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
       }
       // Without the bucket, the placement target may have failed unnoticed, and could claim
       // nothing.
-      if (recent != null || hints.hopCount() > 0 || ownership.getLog().isBucketFailing()) {
+      if (recent != null || hints.hopCount() > 0 || isInOutage()) {
         return recent;
       }
       Member heir = predictHeirFromHints();
@@ -476,6 +504,11 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
     public boolean hasOtherHeir(IncarnationId owner) {
       Member heir = heirs.predictHeir(key, owner);
       return heir == null ? heirs.awaitsRestart(owner) : !host.placement().isOnLocalDisk(heir);
+    }
+
+    @Override
+    public BucketClient getBucket() {
+      return requests.getClient();
     }
 
     @Override

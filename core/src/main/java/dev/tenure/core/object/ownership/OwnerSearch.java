@@ -17,8 +17,10 @@ import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -52,7 +54,8 @@ public final class OwnerSearch {
    * The result of {@link #findOwnerWithoutWitness}.
    *
    * @param silent a peer that may run the object, and answers on no path
-   * @param isDelayed whether a peer was slow, so that the bucket may have changed meanwhile
+   * @param isDelayed whether a peer was slow, and a drain may have raised the witness meanwhile.
+   *     What a running owner stores in that time includes the head, and so fails the claim.
    */
   record Finding(Optional<Member> owner, Optional<Member> silent, boolean isDelayed) {}
 
@@ -66,6 +69,7 @@ public final class OwnerSearch {
   private final HostContext<?> host;
 
   private final Set<Member> permittedPeers = new HashSet<>();
+  private final Map<Member, Pending<OwnershipPermit.State>> permitReads = new HashMap<>();
   private long windowStartNanos;
   private int callCount;
 
@@ -143,6 +147,8 @@ public final class OwnerSearch {
     finding.await(callback);
     var slowPeers = new HashSet<Member>();
     var silentPeers = new ArrayList<Member>();
+    List<Member> initialMembers = host.cluster().getMembers();
+    boolean hadFormerMembers = !host.cluster().getFormerMembers().isEmpty();
     Countdown.runAll(
         listPeers(host),
         (member, onReplied) ->
@@ -158,10 +164,17 @@ public final class OwnerSearch {
                   }
                   onReplied.run();
                 }),
-        () ->
-            finding.complete(
-                new Finding(
-                    Optional.empty(), silentPeers.stream().findFirst(), !slowPeers.isEmpty())));
+        () -> {
+          boolean isStable =
+              !hadFormerMembers
+                  && initialMembers.equals(host.cluster().getMembers())
+                  && permittedPeers.containsAll(slowPeers);
+          finding.complete(
+              new Finding(
+                  Optional.empty(),
+                  silentPeers.stream().findFirst(),
+                  !slowPeers.isEmpty() && !isStable));
+        });
   }
 
   /**
@@ -288,9 +301,32 @@ public final class OwnerSearch {
             onSlow.run();
             askOnAnyPath(host, objectId, member, callback);
           } else {
-            OwnershipPermit.read(host.node().objectBucket(), member.incarnation(), onPermit);
+            readPermit(member, onPermit);
           }
         });
+  }
+
+  /** Searches share a read only if it finds the permit granted, which is final. */
+  private void readPermit(Member member, Consumer<OwnershipPermit.State> callback) {
+    Consumer<Consumer<OwnershipPermit.State>> read =
+        onState -> OwnershipPermit.read(host.node().objectBucket(), member.incarnation(), onState);
+    Pending<OwnershipPermit.State> running = permitReads.get(member);
+    if (running != null) {
+      running.await(
+          state -> {
+            if (state == OwnershipPermit.State.GRANTED) {
+              callback.accept(state);
+            } else {
+              read.accept(callback);
+            }
+          });
+      return;
+    }
+    var started = new Pending<OwnershipPermit.State>();
+    started.await(_ -> permitReads.remove(member));
+    started.await(callback);
+    permitReads.put(member, started);
+    read.accept(started::complete);
   }
 
   /** Nothing shows that such a member has withdrawn, so it is skipped if it seems cut off. */
