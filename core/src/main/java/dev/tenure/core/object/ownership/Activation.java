@@ -338,7 +338,9 @@ public final class Activation<R extends ResidentObject> {
     isTakeover.await(
         _ -> {
           if (!closed.isComplete() && !hasBaseState && !placer.hasOtherHeir(owner)) {
-            ticket.queuePrefetch(owner, () -> prefetch(stored.head(), closed));
+            boolean isLocal =
+                ownership.getLoader().isLocal(new History(key, stored.head().manifest()));
+            ticket.queuePrefetch(owner, isLocal, () -> prefetch(stored.head(), isLocal, closed));
           }
           closed.await(result -> ticket.queueTakeover(owner, () -> takeOver(stored, result)));
         });
@@ -428,7 +430,7 @@ public final class Activation<R extends ResidentObject> {
   }
 
   /** All objects of one log share the timeout, so later requests do not fill the memory again. */
-  private void prefetch(Head head, Pending<TailResolver.Result> closed) {
+  private void prefetch(Head head, boolean isLocal, Pending<TailResolver.Result> closed) {
     var history = new History(key, head.manifest());
     long remainingNanos = PREFETCH_TIMEOUT_NANOS - ticket.getLaneAgeNanos();
     if (remainingNanos <= 0
@@ -442,14 +444,23 @@ public final class Activation<R extends ResidentObject> {
       return;
     }
     host.recordEvent("state_prefetched");
-    loadState(history)
+    prefetchTimer = host.scheduler().schedule(remainingNanos, () -> dropPrefetchedState(closed));
+    replaceBaseState(onState -> ownership.getLoader().prefetchState(history, memory, onState))
         .await(
             _ -> {
-              if (!closed.isComplete()) {
+              if (closed.isComplete() || isCancelled) {
+                return;
+              }
+              if (isLocal
+                  && host.images().findImagePosition(key) != null
+                  && ticket.tryRetainPrefetch(memory.getReservation().getByteCount())) {
+                // The next image is decoded during the recovery too.
+                prefetchTimer.cancel();
+                ticket.leaveLane();
+              } else {
                 ticket.releaseSlot();
               }
             });
-    prefetchTimer = host.scheduler().schedule(remainingNanos, () -> dropPrefetchedState(closed));
   }
 
   private void dropPrefetchedState(Pending<TailResolver.Result> closed) {
@@ -781,6 +792,16 @@ public final class Activation<R extends ResidentObject> {
 
   /** Loads the latest state of {@code history} from the previous load, and replaces that one. */
   private Pending<HistoryResult<StateSnapshot>> loadState(History history) {
+    Pending<Optional<StateSnapshot>> previous = baseState;
+    return replaceBaseState(
+        onState ->
+            previous.await(
+                base ->
+                    ownership.getLoader().loadState(history, base.orElse(null), memory, onState)));
+  }
+
+  private Pending<HistoryResult<StateSnapshot>> replaceBaseState(
+      Consumer<Consumer<HistoryResult<ObjectState>>> load) {
     var loaded = new Pending<HistoryResult<StateSnapshot>>();
     var nextBase = new Pending<Optional<StateSnapshot>>();
     loaded.await(
@@ -792,8 +813,7 @@ public final class Activation<R extends ResidentObject> {
     Consumer<HistoryResult<ObjectState>> onState =
         HistoryResult.<ObjectState, StateSnapshot>chain(
             loaded::complete, state -> loaded.complete(new Success<>(state.snapshot())));
-    baseState.await(
-        base -> ownership.getLoader().loadState(history, base.orElse(null), memory, onState));
+    load.accept(onState);
     baseState = nextBase;
     hasBaseState = true;
     return loaded;

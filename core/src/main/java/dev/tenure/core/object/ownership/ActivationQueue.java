@@ -107,7 +107,8 @@ final class ActivationQueue {
       if (slots.size() < (isCongested ? maxCongestedCount : maxRunningCount)) {
         for (Lane lane : waitingLanes) {
           Ticket first = lane.waiting.getFirst();
-          if (lane.running.size() < maxRunningCount && !(isCongested && first.isPrefetch)) {
+          boolean isDeferred = isCongested && first.isPrefetch && !first.isLocalPrefetch;
+          if (lane.running.size() < maxRunningCount && !isDeferred) {
             return first;
           }
         }
@@ -123,6 +124,7 @@ final class ActivationQueue {
     private Runnable action = () -> {};
     private boolean isUrgent;
     private boolean isPrefetch;
+    private boolean isLocalPrefetch;
     private long retainedBytes;
     private long startNanos = scheduler.getMonotonicNanos();
 
@@ -131,9 +133,14 @@ final class ActivationQueue {
       enterLane(headReads, false, false, onAdmitted);
     }
 
-    /** Queues the load of a state while the log of {@code formerOwner} is being recovered. */
-    void queuePrefetch(IncarnationId formerOwner, Runnable onAdmitted) {
+    /**
+     * Queues the load of a state while the log of {@code formerOwner} is being recovered.
+     *
+     * @param isLocal whether it needs no bucket request
+     */
+    void queuePrefetch(IncarnationId formerOwner, boolean isLocal, Runnable onAdmitted) {
       leaveLane();
+      isLocalPrefetch = isLocal;
       enterLane(getTakeoverLane(formerOwner), true, false, onAdmitted);
     }
 
@@ -180,11 +187,11 @@ final class ActivationQueue {
 
     /** Returns whether a prefetched state may wait for its recovery until {@link #release}. */
     boolean tryRetainPrefetch(long byteCount) {
-      if (totalRetainedBytes + byteCount > maxRetainedBytes) {
+      if (totalRetainedBytes - retainedBytes + byteCount > maxRetainedBytes) {
         return false;
       }
-      totalRetainedBytes += byteCount;
-      retainedBytes += byteCount;
+      totalRetainedBytes += byteCount - retainedBytes;
+      retainedBytes = byteCount;
       return true;
     }
 

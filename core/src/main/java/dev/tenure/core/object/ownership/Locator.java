@@ -49,7 +49,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
    * For each shard. These still try the bucket in an outage, which may concern only other keys.
    * More would pile up until they exclude the lookups of running objects.
    */
-  private static final int MAX_OUTAGE_LOOKUP_COUNT = 8;
+  private static final int MAX_OUTAGE_LOOKUP_COUNT = 2;
 
   /** From this hop on, a node claims what it can host, so that differing views cannot loop. */
   private static final int FINAL_HOP = 2;
@@ -285,6 +285,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
     private final long startNanos = host.scheduler().getMonotonicNanos();
     private Hints hints = Hints.NONE;
     private boolean hasNewSocket;
+    private boolean isUrgent;
     private boolean isAdopted;
 
     /** Until then a request whose wait has timed out may still return. */
@@ -299,6 +300,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
       this.key = ObjectKey.of(id);
       this.heirs = host.placement().createHeirPredictor(id.type());
       this.memory = new LoadMemory(host, id, MemoryPurpose.LOAD);
+      memory.setUrgent(false);
       lookups.put(id, this);
     }
 
@@ -320,7 +322,9 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
     }
 
     void markUrgent() {
+      isUrgent = true;
       requests.setPriority(Priority.URGENT);
+      memory.setUrgent(true);
       ticket.markUrgent();
     }
 
@@ -368,6 +372,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
     void releaseResources() {
       memory.close();
       memory = new LoadMemory(host, id, MemoryPurpose.LOAD);
+      memory.setUrgent(isUrgent);
       ticket.release();
     }
 
