@@ -78,7 +78,7 @@ public final class CoreNode {
             clients.createUnhedgedClient(logBucket, 2),
             clients.createClient(logBucket, Priority.URGENT, 28),
             clients.createClient(logBucket, Priority.BACKGROUND, 8),
-            clients.createProbingClient(leaseBucket, 8),
+            leaseBucket,
             guard,
             new TimedDisk(ports.scheduler(), ports.indexDisk()),
             new MemoryAccount(memory, ports.scheduler()));

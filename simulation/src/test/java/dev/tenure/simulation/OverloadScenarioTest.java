@@ -48,7 +48,6 @@ class OverloadScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the uploads of probes")
   void probesAtMostOnceASecondForANodeWhoseRequestsTimeOut() {
     runWithEachSeed(
         seed -> {
@@ -91,7 +90,6 @@ class OverloadScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the readiness of the node without the bucket")
   void nodeWithoutTheBucketWithdrawsWhileAnotherWaitsToReturn() {
     runWithEachSeed(
         seed -> {

@@ -281,7 +281,6 @@ class PartialFailureScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = "resignations")
   void noNodeResignsIfAThirdOfAllBucketWritesTimeOut() {
     assertThat(countResignations(0, 0.35)).as("resignations").isZero();
   }

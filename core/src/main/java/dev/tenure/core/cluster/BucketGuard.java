@@ -1,6 +1,7 @@
 package dev.tenure.core.cluster;
 
-import dev.tenure.core.bucket.FailedRequests;
+import dev.tenure.core.bucket.RequestStalls;
+import dev.tenure.core.bucket.RequestStalls.Kind;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.EventRecorder;
 import dev.tenure.core.port.Scheduler;
@@ -40,7 +41,7 @@ public final class BucketGuard {
   private final EventRecorder events;
   private final UUID clusterId;
   private final long intervalNanos;
-  private final FailedRequests failedRequests = new FailedRequests();
+  private final RequestStalls stalls;
   private volatile boolean isLost;
   private boolean isRolledBack;
   private @Nullable OwnKeys ownKeys;
@@ -56,6 +57,7 @@ public final class BucketGuard {
     this.events = events;
     this.clusterId = clusterId;
     this.intervalNanos = intervalNanos;
+    this.stalls = new RequestStalls(scheduler.getMonotonicNanos());
   }
 
   public void scheduleCheck() {
@@ -67,9 +69,9 @@ public final class BucketGuard {
     ownKeys = keys;
   }
 
-  /** Returns the failures of the requests that have passed {@link #guardBucket}. */
-  public FailedRequests getFailedRequests() {
-    return failedRequests;
+  /** Returns the stalls of the requests that have passed {@link #guardBucket}. */
+  public RequestStalls getRequestStalls() {
+    return stalls;
   }
 
   public boolean isLost() {
@@ -171,19 +173,27 @@ public final class BucketGuard {
 
     @Override
     public void get(String key, Consumer<GetResult> callback) {
-      sendUnlessLost(0, callback, callback::accept, onResult -> target.get(key, onResult));
+      sendUnlessLost(
+          Kind.GET, key, 0, callback, callback::accept, onResult -> target.get(key, onResult));
     }
 
     @Override
     public void getBounded(String key, long maxBytes, Consumer<BoundedResult> callback) {
       sendUnlessLost(
-          0, callback, callback::accept, onResult -> target.getBounded(key, maxBytes, onResult));
+          Kind.GET,
+          key,
+          0,
+          callback,
+          callback::accept,
+          onResult -> target.getBounded(key, maxBytes, onResult));
     }
 
     @Override
     public void putConditionally(
         String key, @Nullable String expectedEtag, byte[] body, Consumer<PutResult> callback) {
       sendUnlessLost(
+          Kind.PUT,
+          key,
           body.length,
           callback,
           callback::accept,
@@ -193,29 +203,47 @@ public final class BucketGuard {
     @Override
     public void list(String prefix, String startAfter, Consumer<ListResult> callback) {
       sendUnlessLost(
-          0, callback, callback::accept, onResult -> target.list(prefix, startAfter, onResult));
+          Kind.LIST,
+          prefix,
+          0,
+          callback,
+          callback::accept,
+          onResult -> target.list(prefix, startAfter, onResult));
     }
 
     @Override
     public void delete(String key, Consumer<DeleteResult> callback) {
-      sendUnlessLost(0, callback, callback::accept, onResult -> target.delete(key, onResult));
+      sendUnlessLost(
+          Kind.DELETE,
+          key,
+          0,
+          callback,
+          callback::accept,
+          onResult -> target.delete(key, onResult));
     }
 
     @Override
     public void deleteEarlierVersions(String key, Consumer<DeleteResult> callback) {
       sendUnlessLost(
-          0, callback, callback::accept, onResult -> target.deleteEarlierVersions(key, onResult));
+          Kind.DELETE,
+          key,
+          0,
+          callback,
+          callback::accept,
+          onResult -> target.deleteEarlierVersions(key, onResult));
     }
 
     private <T> void sendUnlessLost(
-        int bodyBytes,
+        Kind method,
+        String key,
+        int uploadBytes,
         Consumer<T> callback,
         Consumer<Failure> onNotSent,
         Consumer<Consumer<T>> request) {
       if (isLost) {
         loop.schedule(0, () -> onNotSent.accept(NOT_SENT));
       } else {
-        request.accept(failedRequests.observeRequest(loop, bodyBytes, callback));
+        request.accept(stalls.observeRequest(loop, method, key, uploadBytes, callback));
       }
     }
   }

@@ -4,6 +4,7 @@ import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.peer.Messenger;
+import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.EventRecorder;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.port.TimedDisk;
@@ -33,7 +34,7 @@ public record ClusterContext(
     BucketClient segmentBucket,
     BucketClient recoveryBucket,
     BucketClient cleanupBucket,
-    BucketClient probeBucket,
+    Bucket probeBucket,
     BucketGuard bucketGuard,
     TimedDisk indexDisk,
     MemoryAccount memory) {

@@ -55,7 +55,7 @@ public final class HealthMonitor {
 
   private final ClusterContext context;
   private final PeerProbe peers;
-  private final BucketProbe bucket;
+  private final BucketHealth bucket;
   private final MajorityBeacon beacon;
   private final Consumer<Member> onPeerResigned;
   private @Nullable Impairment impairment;
@@ -70,8 +70,8 @@ public final class HealthMonitor {
   private long probationTicks;
   private long healthyTicks;
 
-  /** The duration of the bucket probe that made this node withdraw. */
-  private long stalledProbeTicks;
+  /** The body size of the stall that made this node withdraw, or 0. */
+  private int repairBytes;
 
   private boolean isAddressChecked;
   private boolean isReportUrgent;
@@ -86,7 +86,7 @@ public final class HealthMonitor {
     this.onPeerResigned = onPeerResigned;
     this.peers =
         new PeerProbe(context, membership, detector, this::createReport, this::handleReport);
-    this.bucket = new BucketProbe(context);
+    this.bucket = new BucketHealth(context);
     this.beacon = new MajorityBeacon(context, () -> majoritySeenTick = tickCount);
   }
 
@@ -137,7 +137,7 @@ public final class HealthMonitor {
   /** {@code isMember} is whether the current incarnation has joined the cluster. */
   public void tick(boolean isMember) {
     tickCount++;
-    bucket.tick(findRequestedProbeBytes(), impairment == Impairment.BUCKET);
+    bucket.tick(findRequestedProbeBytes(), repairBytes);
     peers.tick(isReportUrgent || bucket.hasJustStalled());
     isReportUrgent = false;
     minorityTicks = peers.isInMinority() ? minorityTicks + 1 : 0;
@@ -151,7 +151,7 @@ public final class HealthMonitor {
       withdraw(found);
     } else if (impairment != null) {
       healthyTicks = isRepaired() ? healthyTicks + 1 : 0;
-      if (healthyTicks >= probationTicks || (isMember && !canOthersServe())) {
+      if (healthyTicks >= probationTicks || isNeededByPeer() || (isMember && !canOthersServe())) {
         resumeService();
       }
     }
@@ -192,7 +192,7 @@ public final class HealthMonitor {
   }
 
   private boolean isCutOff() {
-    long bucketTicks = Math.max(beacon.getReadingTicks(), bucket.getRunningTicks());
+    long bucketTicks = Math.max(beacon.getReadingTicks(), bucket.getStalledTicks());
     if (bucketTicks - disconnectedTicks >= DISCONNECTED_IN_OUTAGE_TICKS) {
       return disconnectedTicks >= DISCONNECTED_IN_OUTAGE_TICKS;
     }
@@ -204,13 +204,25 @@ public final class HealthMonitor {
   }
 
   private boolean isRepaired() {
-    return peers.isInMajority()
-        && (impairment != Impairment.BUCKET || 2 * bucket.getDurationTicks() < stalledProbeTicks);
+    return peers.isInMajority() && bucket.hasPassed(repairBytes);
   }
 
   /** An impaired node serves better than none. */
   private boolean canOthersServe() {
     return isRecent(majoritySeenTick) || peers.isHalfServing(_ -> true);
+  }
+
+  /** Whether a peer without the bucket cannot withdraw until this repaired node serves. */
+  private boolean isNeededByPeer() {
+    return healthyTicks >= MIN_PROBATION_TICKS
+        && bucket.isPassing()
+        && peers.isHalfServing(_ -> true)
+        && !peers.isHalfServing(peer -> !isStalled(peer));
+  }
+
+  private boolean isStalled(Peer peer) {
+    HealthReport report = peers.findReport(peer);
+    return report != null && report.requestedProbeBytes() > 0;
   }
 
   private void withdraw(Impairment cause) {
@@ -226,7 +238,7 @@ public final class HealthMonitor {
       context.events().recordEvent("node_withdrawn");
     }
     impairment = cause;
-    stalledProbeTicks = bucket.getRunningTicks();
+    repairBytes = cause == Impairment.BUCKET ? bucket.getStalledBytes() : 0;
     LOGGER.warn(
         "withdrawn, and sending clients to other nodes: {}: address={}, peerAddresses={}",
         describeCause(cause),
@@ -258,6 +270,7 @@ public final class HealthMonitor {
       returnTick = tickCount;
     }
     impairment = null;
+    repairBytes = 0;
     resigned = null;
   }
 

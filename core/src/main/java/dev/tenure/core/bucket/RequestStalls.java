@@ -1,0 +1,139 @@
+package dev.tenure.core.bucket;
+
+import dev.tenure.core.port.Bucket;
+import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.port.Scheduler;
+import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Tracks the kinds of a node's bucket requests that make no progress. A failed or overdue request
+ * starts a {@link Stall}, and the next answer to a request of that kind and size ends it. A busy
+ * bucket answers some requests of each kind, so its stalls are short.
+ *
+ * <p>Thread: any loop.
+ */
+public final class RequestStalls {
+  /** A route that drops large packets fails a body of this size. */
+  public static final int SMALL_BODY_BYTES = 16 << 10;
+
+  private static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** The size of a large request explains its failure only if small ones worked for this long. */
+  private static final long SMALL_FAILURE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  public enum Kind {
+    LIST,
+    DELETE,
+    PUT,
+    GET,
+    /** A PUT of over {@link #SMALL_BODY_BYTES}. */
+    LARGE_PUT
+  }
+
+  /** Instances are compared by identity. */
+  public static final class Stall {
+    private final Kind kind;
+    private final String key;
+    private volatile int bodyBytes;
+    private volatile boolean isRepeated;
+
+    private Stall(Kind kind, String key, int bodyBytes) {
+      this.kind = kind;
+      this.key = key;
+      this.bodyBytes = bodyBytes;
+    }
+
+    public Kind getKind() {
+      return kind;
+    }
+
+    /** Returns the least size of a body whose transfer ends the stall. */
+    public int getBodyBytes() {
+      return bodyBytes;
+    }
+  }
+
+  private final ConcurrentHashMap<Kind, Stall> stalls = new ConcurrentHashMap<>();
+  private volatile long lastSmallFailureNanos;
+
+  public RequestStalls(long nowNanos) {
+    lastSmallFailureNanos = nowNanos - SMALL_FAILURE_WINDOW_NANOS;
+  }
+
+  /**
+   * Wraps the callback of a request that {@code loop} starts now. {@code method} is not {@link
+   * Kind#LARGE_PUT}, which follows from {@code uploadBytes}.
+   */
+  public <T> Consumer<T> observeRequest(
+      Scheduler loop, Kind method, String key, int uploadBytes, Consumer<T> callback) {
+    long startNanos = loop.getMonotonicNanos();
+    boolean isLarge = uploadBytes > SMALL_BODY_BYTES;
+    Runnable recordDelay = () -> recordDelay(loop, method, key, uploadBytes);
+    Cancellable timer = loop.schedule(OVERDUE_NANOS, recordDelay);
+    return result -> {
+      timer.cancel();
+      if (result instanceof Bucket.Failure) {
+        recordDelay.run();
+        if (isLarge && startNanos - lastSmallFailureNanos >= SMALL_FAILURE_WINDOW_NANOS) {
+          startStall(Kind.LARGE_PUT, key, uploadBytes);
+        }
+      } else {
+        int bodyBytes = result instanceof Bucket.Found found ? found.body().length : uploadBytes;
+        endStall(method, key, bodyBytes);
+        if (isLarge) {
+          endStall(Kind.LARGE_PUT, key, bodyBytes);
+        }
+      }
+      callback.accept(result);
+    };
+  }
+
+  /** The retry of a large request shows as much as a probe, so its first failure is not listed. */
+  public List<Stall> listStalls() {
+    return Stream.of(Kind.values())
+        .flatMap(kind -> Stream.ofNullable(stalls.get(kind)))
+        .filter(stall -> stall.kind != Kind.LARGE_PUT || stall.isRepeated)
+        .toList();
+  }
+
+  public void dismissStall(Stall stall) {
+    stalls.remove(stall.kind, stall);
+  }
+
+  /** Whether a small request has failed or been overdue just now, as under a shared overload. */
+  public boolean hasRecentFailure(long nowNanos) {
+    return nowNanos - lastSmallFailureNanos < SMALL_FAILURE_WINDOW_NANOS;
+  }
+
+  private void recordDelay(Scheduler loop, Kind method, String key, int uploadBytes) {
+    if (uploadBytes <= SMALL_BODY_BYTES) {
+      lastSmallFailureNanos = loop.getMonotonicNanos();
+      stalls.remove(Kind.LARGE_PUT);
+    }
+    // The size of a body that has not arrived is unknown.
+    startStall(
+        method,
+        key,
+        method == Kind.GET ? SMALL_BODY_BYTES : Math.min(uploadBytes, SMALL_BODY_BYTES));
+  }
+
+  private void startStall(Kind kind, String key, int bodyBytes) {
+    Stall current = stalls.putIfAbsent(kind, new Stall(kind, key, bodyBytes));
+    if (current != null) {
+      current.bodyBytes = Math.min(current.bodyBytes, bodyBytes);
+      current.isRepeated = true;
+    }
+  }
+
+  private void endStall(Kind kind, String key, int bodyBytes) {
+    Stall stall = stalls.get(kind);
+    if (stall != null
+        && (bodyBytes >= stall.bodyBytes || (kind == Kind.GET && key.equals(stall.key)))) {
+      dismissStall(stall);
+    }
+  }
+}
