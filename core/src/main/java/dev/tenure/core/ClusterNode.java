@@ -540,7 +540,9 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
     if (mayOwnObjects() && log != null && health.shouldResign()) {
       context.events().recordEvent("incarnation_resigned");
       health.announceResignation(log.getIncarnation());
+      var resigned = new Member(log.getIncarnation(), context.localPeer());
       endIncarnation(log);
+      getRoles().recovery().handleResignation(resigned);
       startIncarnation(createIncarnationId());
     }
   }

@@ -89,7 +89,6 @@ public final class BucketClient {
   private final Set<Operation<?>> waitingOperations = new LinkedHashSet<>();
   private MeasuredBucket bucket;
   private int consecutiveFailureCount;
-  private long retryCount;
   private boolean hasRetriedSinceSuccess;
   private @Nullable Failure lastFailure;
   private long lastLogNanos;
@@ -288,14 +287,8 @@ public final class BucketClient {
   }
 
   public Cancellable listPage(String prefix, String startAfter, Consumer<Page> callback) {
-    return listPage(prefix, startAfter, NO_HEDGE, callback);
-  }
-
-  /** Starts a second attempt if the first takes {@code hedgeNanos}. */
-  public Cancellable listPage(
-      String prefix, String startAfter, long hedgeNanos, Consumer<Page> callback) {
     return run(
-        Request.createWithoutBody(prefix, hedgeNanos),
+        Request.createWithoutBody(prefix, NO_HEDGE),
         (target, listener) ->
             target.list(
                 prefix,
@@ -317,13 +310,8 @@ public final class BucketClient {
   }
 
   public Cancellable delete(String key, Runnable onDeleted) {
-    return delete(key, NO_HEDGE, onDeleted);
-  }
-
-  /** Starts a second attempt if the first takes {@code hedgeNanos}. Either may land late. */
-  public Cancellable delete(String key, long hedgeNanos, Runnable onDeleted) {
     return this.<Bucket.Deleted>run(
-        Request.createWithoutBody(key, hedgeNanos),
+        Request.createWithoutBody(key, NO_HEDGE),
         (target, listener) -> target.delete(key, result -> completeDelete(result, listener)),
         _ -> onDeleted.run());
   }
@@ -358,11 +346,6 @@ public final class BucketClient {
     return consecutiveFailureCount > 0
         || getReadProgress().isOutage()
         || getWriteProgress().isOutage();
-  }
-
-  /** Returns the total number of attempts that have failed or settled nothing. */
-  public long getRetryCount() {
-    return retryCount;
   }
 
   /** Whether the latest attempt has settled nothing, also if the bucket has answered it. */
@@ -535,7 +518,6 @@ public final class BucketClient {
         // A hedged operation does not wait for its other attempt, which may hang until its timeout.
         if (!done) {
           hasRetriedSinceSuccess = true;
-          retryCount++;
           timer.cancel();
           timer =
               scheduler.schedule(

@@ -146,28 +146,6 @@ public final class ConditionalWriter {
         });
   }
 
-  /**
-   * Creates {@code key}, and repeats only requests that fail. The result is false if the store has
-   * answered with a rejection, which may be spurious.
-   */
-  public void createUnlessRejected(String key, byte[] body, Consumer<Boolean> callback) {
-    client.<Boolean>run(
-        createRequest(key, body),
-        (bucket, listener) ->
-            bucket.putConditionally(
-                key,
-                null,
-                body,
-                result -> {
-                  switch (result) {
-                    case Bucket.Stored _ -> listener.succeed(true);
-                    case Bucket.Rejected _ -> listener.succeed(false);
-                    case Failure failure -> listener.fail(failure);
-                  }
-                }),
-        callback);
-  }
-
   /** Sends one request. If that does not report success, it may still be applied at any time. */
   public void writeOnce(
       String key, @Nullable String expectedEtag, byte[] body, Consumer<Bucket.PutResult> callback) {

@@ -29,6 +29,9 @@ final class Revoker {
   /** The other follower confirms a little early, because its heartbeats are not in phase. */
   private static final double CONFIRMATION_TIMEOUT_COUNT = 0.8;
 
+  /** The writer of a revocation recovers the log, which a node that has resigned does worst. */
+  private static final long OWN_RESIGNATION_DELAY_NANOS = 5 * ClusterContext.TICK_NANOS;
+
   private final RecoveryContext context;
   private final ClusterContext cluster;
   private final Peer owner;
@@ -39,6 +42,7 @@ final class Revoker {
   private @Nullable Suspicion suspicion;
 
   private boolean hasOwnerResigned;
+  private long resignationNanos;
   private boolean asking;
   private boolean closed;
 
@@ -59,6 +63,7 @@ final class Revoker {
 
   void handleResignation() {
     hasOwnerResigned = true;
+    resignationNanos = cluster.getNowNanos();
   }
 
   /** Answers the other follower. */
@@ -106,7 +111,9 @@ final class Revoker {
     Lease lease = observation.getLease();
     long nowNanos = cluster.getNowNanos();
     if (watch == null) {
-      return Optional.of("this process holds the owner's disk");
+      return hasOwnerResigned && nowNanos - resignationNanos < OWN_RESIGNATION_DELAY_NANOS
+          ? Optional.empty()
+          : Optional.of("this process holds the owner's disk");
     } else if (hasOwnerResigned) {
       return Optional.of("the owner has resigned, because it cannot serve");
     }
