@@ -7,7 +7,6 @@ import dev.tenure.simulation.fault.CpuThrottle;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketFaults;
 import dev.tenure.simulation.workload.Ledger;
-import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -117,7 +116,6 @@ class OverloadScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the withdrawals of healthy nodes")
   void onlyAnIsolatedNodeWithdrawsAfterAPartitionOfTheOthers() {
     runWithEachSeed(
         seed -> {

@@ -39,6 +39,13 @@ final class PeerLink {
   private final FailureDetector.Watch watch;
   private final Map<Lane, Long> unansweredSinceNanos = new EnumMap<>(Lane.class);
   private final Set<Lane> answeredLanes = EnumSet.noneOf(Lane.class);
+
+  /**
+   * Only a reply ends a delay. A stall of this process restarts the timeouts, so one partition
+   * would otherwise count as many delays.
+   */
+  private final Set<Lane> lateLanes = EnumSet.noneOf(Lane.class);
+
   private boolean isLate;
   private boolean isDown;
   private boolean isUnstable;
@@ -66,23 +73,27 @@ final class PeerLink {
   void recordReply(Lane lane) {
     answeredLanes.add(lane);
     unansweredSinceNanos.remove(lane);
+    lateLanes.remove(lane);
   }
 
   /** {@code timeoutCount} is the timeout of a reply, in initial timeouts. */
   void tick(long nowNanos, double timeoutCount) {
     isDown = isSilent();
-    isLate = isDown;
+    boolean isSilent = isDown;
     unansweredSinceNanos.forEach(
         (lane, sinceNanos) -> {
           long elapsedNanos = nowNanos - sinceNanos;
           double stallCount = STALL_TIMEOUT_COUNT * timeoutCount;
           if (answeredLanes.contains(lane)) {
-            isLate |= detector.hasTimedOut(elapsedNanos, timeoutCount);
+            if (isSilent || detector.hasTimedOut(elapsedNanos, timeoutCount)) {
+              lateLanes.add(lane);
+            }
           } else {
             stallCount = Math.max(stallCount, FIRST_REPLY_TIMEOUT_COUNT);
           }
           isDown |= detector.hasTimedOut(elapsedNanos, stallCount);
         });
+    isLate = isSilent || !lateLanes.isEmpty();
     delayTicks = isLate ? delayTicks + 1 : 0;
     ticksSinceDelay++;
     ticksSinceEarlierDelay++;
