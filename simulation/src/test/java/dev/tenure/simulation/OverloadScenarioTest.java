@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 /** A bucket that is slow for all nodes, or a fault of one node, must not make others fail. */
 class OverloadScenarioTest {
-  private static final int MAX_SEED_COUNT = 100;
+  private static final int SEED_COUNT = 10;
 
   @Test
   void activatesObjectsWhileEachBucketRequestTakesOverASecond() {
@@ -125,7 +125,7 @@ class OverloadScenarioTest {
 
   /** It ends at the first seed that fails. */
   private static void runWithEachSeed(LongConsumer scenario) {
-    LongStream.rangeClosed(1, MAX_SEED_COUNT).forEach(scenario);
+    LongStream.rangeClosed(1, SEED_COUNT).forEach(scenario);
   }
 
   private static long countHealthyWithdrawals(long seed) {

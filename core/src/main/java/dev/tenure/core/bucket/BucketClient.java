@@ -89,6 +89,7 @@ public final class BucketClient {
   private final Set<Operation<?>> waitingOperations = new LinkedHashSet<>();
   private MeasuredBucket bucket;
   private int consecutiveFailureCount;
+  private long retryCount;
   private boolean hasRetriedSinceSuccess;
   private @Nullable Failure lastFailure;
   private long lastLogNanos;
@@ -348,6 +349,11 @@ public final class BucketClient {
         || getWriteProgress().isOutage();
   }
 
+  /** Returns the total number of attempts that have failed or settled nothing. */
+  public long getRetryCount() {
+    return retryCount;
+  }
+
   /** Whether the latest attempt has settled nothing, also if the bucket has answered it. */
   public boolean hasRetriedSinceSuccess() {
     return hasRetriedSinceSuccess;
@@ -518,6 +524,7 @@ public final class BucketClient {
         // A hedged operation does not wait for its other attempt, which may hang until its timeout.
         if (!done) {
           hasRetriedSinceSuccess = true;
+          retryCount++;
           timer.cancel();
           timer =
               scheduler.schedule(
