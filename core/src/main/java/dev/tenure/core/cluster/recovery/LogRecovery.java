@@ -5,6 +5,7 @@ import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.lease.LeaseDirectory;
 import dev.tenure.core.cluster.lease.StoredLease;
 import dev.tenure.core.log.LogPoint;
+import dev.tenure.core.model.Member;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.model.Succession;
 import dev.tenure.core.model.Verdict;
@@ -47,6 +48,7 @@ final class LogRecovery implements Cancellable {
   private int tickCount;
   private boolean isUploadingPart;
   private long lastStepNanos;
+  private List<Member> askedMembers;
   private boolean collecting = true;
   private boolean cancelled;
   private boolean readingAbandonedDisks;
@@ -71,6 +73,7 @@ final class LogRecovery implements Cancellable {
     this.startNanos = cluster.getNowNanos();
     this.lastTickNanos = startNanos;
     this.lastStepNanos = startNanos;
+    this.askedMembers = context.membership().getActiveMembers();
   }
 
   void start() {
@@ -102,6 +105,13 @@ final class LogRecovery implements Cancellable {
         && !permit.isAwaited()
         && fence.getDamage() == null
         && (getStallNanos() < timeoutNanos || (selection != null && !selection.isComplete()));
+  }
+
+  /** Whether the entries need more than the final segment. */
+  boolean hasBacklog() {
+    return isUploadingPart
+        || collector.isTransferring()
+        || collector.getEntries().getWeight() > cluster.getSegmentLimitBytes();
   }
 
   /** Whether another recovery waits for the permit, and this one has not advanced for so long. */
@@ -145,7 +155,9 @@ final class LogRecovery implements Cancellable {
           Math.min(nowNanos - lastTickNanos, context.bucketWorkingNanos().getAsLong());
     }
     lastTickNanos = nowNanos;
-    if (++tickCount % 3 == 0) {
+    List<Member> members = context.membership().getActiveMembers();
+    if (++tickCount % 3 == 0 || !members.equals(askedMembers)) {
+      askedMembers = members;
       collector.requestAnswers();
     }
     if (!isWaitingForDisks()) {

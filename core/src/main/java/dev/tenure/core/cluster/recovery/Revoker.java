@@ -61,6 +61,10 @@ final class Revoker {
     return watch == null || context.detector().isLost(watch, 1);
   }
 
+  boolean hasOwnerReplied() {
+    return watch != null && watch.hasReplied();
+  }
+
   void handleResignation() {
     hasOwnerResigned = true;
     resignationNanos = cluster.getNowNanos();

@@ -1,6 +1,7 @@
 package dev.tenure.core.cluster.recovery;
 
 import dev.tenure.core.bucket.ConditionalWriter;
+import dev.tenure.core.bucket.Priority;
 import dev.tenure.core.cluster.ClusterConfig;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.lease.Lease;
@@ -171,13 +172,15 @@ final class SlotFence implements Cancellable {
     part.onUploaded().run();
   }
 
+  /** All objects of the log wait for it, so it does not queue behind their prefetches. */
   private void uploadSegment(Segment segment, byte[] body) {
     if (uploadSlot != segment.slot()) {
       return;
     }
     segmentMemory.resizeTo(MemoryBudget.getArrayBytes(body.length));
     upload =
-        ConditionalWriter.createForRecovery(context.recoveryBucket())
+        ConditionalWriter.createForRecovery(
+                context.recoveryBucket().withPriority(Priority.RESERVED))
             .write(
                 Segment.getKey(incarnation, segment.slot()),
                 null,

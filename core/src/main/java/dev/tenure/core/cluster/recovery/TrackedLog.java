@@ -155,6 +155,22 @@ final class TrackedLog {
                         && known.getLease().dependsOn(copy.getCopyId())));
   }
 
+  /**
+   * Whether this node is likely to serve tails of the log. After a restart, the process on the
+   * owner's disk does that, and the start has no CPU time to spare for the other copies.
+   */
+  boolean needsIndex() {
+    Observation known = context.leases().find(incarnation);
+    if (known == null) {
+      return !context.startupWindow().isOpen();
+    }
+    Peer owner = known.getLease().owner();
+    Peer current = context.membership().findCurrentProcess(owner);
+    return current.equals(owner) && !current.equals(cluster.localPeer())
+        ? !context.startupWindow().isOpen() || (revoker != null && revoker.hasOwnerReplied())
+        : current.equals(cluster.localPeer());
+  }
+
   void close() {
     if (revoker != null) {
       revoker.cancelRevocation();
@@ -206,7 +222,10 @@ final class TrackedLog {
     // Work that is stuck costs nothing, and a restart would repeat its reads. Each step yields
     // once, because a node that keeps failing also reports after each of its starts.
     if (election.isOutrankedBy(sender, known.getLease())) {
-      if (recovery != null && !hasYieldedRecovery && recovery.isAdvancing()) {
+      if (recovery != null
+          && !hasYieldedRecovery
+          && recovery.hasBacklog()
+          && recovery.isAdvancing()) {
         hasYieldedRecovery = true;
         cluster.events().recordEvent("recovery_yielded");
         cancelRecovery();
