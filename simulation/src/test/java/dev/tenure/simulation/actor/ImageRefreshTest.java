@@ -44,6 +44,19 @@ class ImageRefreshTest {
     assertRestartReadsNoBlob(ids, "require ballast;require tail");
   }
 
+  /** The prefetch knows only the head, which does not contain the image's position. */
+  @Test
+  void usesAnImageThatEndsInTheTail() {
+    objects.post(FIRST, LARGE_WRITE);
+    objects.waitUntil("a chunk is stored", () -> objects.getEventCount("checkpoint") > 0);
+    Position imaged = objects.post(FIRST, "put imaged 1").position();
+    objects.runFor(REFRESH_TIME);
+    objects.post(FIRST, "put later 1");
+    assertThat(listImages(FIRST)).singleElement().asString().contains("-" + imaged + "-");
+
+    assertRestartReadsNoBlob(List.of(FIRST), "require ballast;require imaged;require later");
+  }
+
   @Test
   void storesTheImageOfAnObjectThatWasOnlyLoadedFromTheBucket() {
     objects.post(FIRST, LARGE_WRITE);
@@ -121,6 +134,7 @@ class ImageRefreshTest {
     objects.runFor(REFRESH_TIME);
 
     assertThat(listImages(FIRST)).hasSize(1).doesNotContainAnyElementsOf(earlierImages);
+    assertRestartReadsNoBlob(List.of(FIRST), "require ballast");
   }
 
   @Test

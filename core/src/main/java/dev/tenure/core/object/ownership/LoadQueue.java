@@ -3,6 +3,7 @@ package dev.tenure.core.object.ownership;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,11 +14,12 @@ import org.jspecify.annotations.Nullable;
 final class LoadQueue {
   /** One load's share of one queue at a time. */
   static final class Slot {
-    private final LoadMemory memory;
+    private final Consumer<Runnable> watchUrgency;
     private @Nullable LoadQueue heldQueue;
 
-    Slot(LoadMemory memory) {
-      this.memory = memory;
+    /** {@code watchUrgency} runs its argument if the load is urgent, and when it becomes so. */
+    Slot(Consumer<Runnable> watchUrgency) {
+      this.watchUrgency = watchUrgency;
     }
 
     /** Runs {@code step}, possibly in the call, once the load holds a slot of {@code queue}. */
@@ -29,7 +31,7 @@ final class LoadQueue {
       release();
       heldQueue = queue;
       queue.waitingSteps.put(this, step);
-      memory.setUrgencyListener(
+      watchUrgency.accept(
           () -> {
             if (queue.waitingSteps.containsKey(this)) {
               queue.urgentSlots.add(this);

@@ -157,7 +157,7 @@ final class StateLoader {
     }
     // The memory bounds the loads of pinned images, which may wait for spilled records.
     boolean isPinned = images.getPinnedHeapBytes(history.objectKey()) > 0;
-    var slot = new LoadQueue.Slot(memory);
+    var slot = new LoadQueue.Slot(memory::setUrgencyListener);
     Consumer<HistoryResult<ObjectState>> finish =
         result -> {
           slot.release();
