@@ -239,10 +239,10 @@ public final class ConditionalWriter {
 
     /**
      * A store that throttles gets no further request, since a repeat of an applied write is
-     * rejected, and read back then. The own lease is read anyway, which shows a revocation.
+     * rejected, and read back then. The own lease is read if reads work, which shows a revocation.
      */
     private static boolean isReadBackUseful(MeasuredBucket bucket, Failure putFailure) {
-      return bucket.queue().ignoresOutage || !(putFailure.isThrottled() || bucket.hasReadOutage());
+      return !bucket.hasReadOutage() && (!putFailure.isThrottled() || bucket.queue().ignoresOutage);
     }
 
     /** {@code putFailure} is null if the store has rejected the attempt. */

@@ -44,6 +44,9 @@ public final class RequestLimiter {
   /** Between attempts in an outage, and for each unit of cost of a client's previous body. */
   private static final long OUTAGE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** While writes fail too, their attempts show the end of the outage. */
+  private static final long FULL_OUTAGE_READ_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** In an outage, a background write is sent only if no other has been for this long. */
   private static final long OUTAGE_BACKGROUND_NANOS = TimeUnit.SECONDS.toNanos(4);
 
@@ -276,16 +279,22 @@ public final class RequestLimiter {
       return null;
     }
     if (getProgress(isWrite).isOutage() && !queue.ignoresOutage) {
-      long intervalNanos =
-          isWrite && queue.priority == Priority.BACKGROUND
-              ? OUTAGE_BACKGROUND_NANOS
-              : OUTAGE_INTERVAL_NANOS;
+      long intervalNanos = getOutageIntervalNanos(queue, isWrite);
       if (nowNanos - (isWrite ? lastWriteStartNanos : lastReadStartNanos) < intervalNanos
           || (isWrite && nowNanos - queue.nextOutageWriteNanos < 0)) {
         return null;
       }
     }
     return queue.getTickets(isWrite).getFirst();
+  }
+
+  private long getOutageIntervalNanos(RequestQueue queue, boolean isWrite) {
+    if (isWrite) {
+      return queue.priority == Priority.BACKGROUND
+          ? OUTAGE_BACKGROUND_NANOS
+          : OUTAGE_INTERVAL_NANOS;
+    }
+    return writeProgress.isOutage() ? FULL_OUTAGE_READ_NANOS : OUTAGE_INTERVAL_NANOS;
   }
 
   private void recordStart(Ticket ticket, long nowNanos) {

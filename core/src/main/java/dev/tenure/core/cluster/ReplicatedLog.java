@@ -41,6 +41,9 @@ public interface ReplicatedLog {
   /** Whether writes have an outage, or this node's lease or segment keeps failing. */
   boolean isBucketFailing();
 
+  /** Whether routine checkpoints wait, in an outage and until its backlog is in segments. */
+  boolean defersCheckpoints();
+
   /** Whether new writes may start. If not, they wait in bounded queues or are refused. */
   boolean hasCapacity();
 

@@ -91,7 +91,8 @@ final class LogIntake {
         log.getLease().getExpiryNanos(),
         log.hasCapacity(),
         log.getRecordHeapBytes(),
-        log.isBucketFailing());
+        log.isBucketFailing(),
+        log.defersCheckpoints());
   }
 
   private void appendBatch(LogEntry batch) {

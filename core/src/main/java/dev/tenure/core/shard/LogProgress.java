@@ -16,4 +16,5 @@ record LogProgress(
     long leaseExpiryNanos,
     boolean hasCapacity,
     long recordHeapBytes,
-    boolean isBucketFailing) {}
+    boolean isBucketFailing,
+    boolean defersCheckpoints) {}

@@ -119,6 +119,11 @@ final class ShardLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean defersCheckpoints() {
+    return progress.defersCheckpoints();
+  }
+
+  @Override
   public boolean hasCapacity() {
     return progress.hasCapacity()
         && intake.getQueuedBytes() < MAX_QUEUED_BYTES

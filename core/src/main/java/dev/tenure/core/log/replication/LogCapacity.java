@@ -51,8 +51,17 @@ final class LogCapacity {
 
   /** A follower cannot discard what the lease does not list as uploaded. */
   boolean hasCapacity() {
-    return getRetainedBytes() < maxLogBytes + (hasDiskSpace ? backlogAllowanceBytes : 0)
+    return getRetainedBytes() < getLimitBytes()
         && uploader.getAppendedBytes() - publishedUploadedBytes < followerBytes;
+  }
+
+  /** Whether writes will soon wait for checkpoints. */
+  boolean isNearlyFull() {
+    return getRetainedBytes() > getLimitBytes() / 4 * 3;
+  }
+
+  private long getLimitBytes() {
+    return maxLogBytes + (hasDiskSpace ? backlogAllowanceBytes : 0);
   }
 
   /** Whether an outage has left more of the log than the heap should hold. */

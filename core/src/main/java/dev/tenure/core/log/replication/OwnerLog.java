@@ -93,6 +93,7 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
   private long tickAppendedBytes;
   private long previousTickEnd;
   private long previousTickBarrier;
+  private long lastLeaseFailureNanos;
   private boolean isBucketFailing;
   private boolean wasUploadStalled;
   private boolean quorumStalled;
@@ -118,6 +119,7 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
     this.leases = leases;
     this.membership = membership;
     this.listener = listener;
+    this.lastLeaseFailureNanos = context.getNowNanos();
     this.localCopy = new LogCopy(incarnation, EnsemblePlanner.LOCAL_COPY_ID, 0);
     this.entries = localCopy.getEntries();
     this.lease = new OwnLease(context, incarnation, this);
@@ -264,9 +266,13 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
     previousTickEnd = entries.getEndOffset();
     previousTickBarrier = startedBarrier;
     boolean isLeaseSlow = lease.isWriteSlowerThan(10 * ClusterContext.TICK_NANOS);
+    boolean isLeaseFailing = isLeaseSlow && isFailing(context.ownLeaseBucket());
+    if (isLeaseFailing) {
+      lastLeaseFailureNanos = context.getNowNanos();
+    }
     isBucketFailing =
         context.segmentBucket().getWriteProgress().isOutage()
-            || (isLeaseSlow && isFailing(context.ownLeaseBucket()))
+            || isLeaseFailing
             || (isUploadStalled() && isFailing(context.segmentBucket()));
     capacity.updateLimits(
         ensemble.getRemotes().stream()
@@ -276,6 +282,9 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
         isLeaseSlow || isUploadStalled() || isBucketFailing,
         copies.getSpareDiskBytes() > 0,
         context.enabledFormat().isLatest());
+    context
+        .segmentBucket()
+        .setBackgroundOverdue(capacity.isNearlyFull() || phase == Phase.EMPTYING);
     tickAppendedBytes = uploader.getAppendedBytes();
     localCopy.evictEntries(getHeapLimitBytes());
     // The floor moves by whole segments, so objects that pace themselves may still fill the log.
@@ -323,6 +332,12 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
     return isBucketFailing;
   }
 
+  /** A write that is in no segment is lost with its disks, so segments precede checkpoints. */
+  public boolean defersCheckpoints() {
+    return context.segmentBucket().getWriteProgress().isOutage()
+        || (uploader.hasBacklog() && !isUploadStalled() && !capacity.isNearlyFull());
+  }
+
   private static boolean isFailing(BucketClient client) {
     return client.getConsecutiveFailureCount() >= MIN_FAILURE_COUNT;
   }
@@ -351,7 +366,11 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
   public OwnLease.Content createContent() {
     LogPoint floor = uploader.updateFloor(checkpointedEnd);
     capacity.handlePublishing();
-    wasUploadStalled = isUploadStalled();
+    // At the end of an outage, a renewal may just overtake the segment.
+    wasUploadStalled =
+        isUploadStalled()
+            && context.getNowNanos() - lastLeaseFailureNanos
+                > context.config().getRenewalIntervalNanos();
     return new OwnLease.Content(
         ensemble.createLeaseEnsemble(),
         planner.getSettledCopyId(),

@@ -1,5 +1,6 @@
 package dev.tenure.core.log.replication;
 
+import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.log.EntryRun;
@@ -54,7 +55,7 @@ final class SegmentUploader {
   private final EntrySource source;
   private final Listener listener;
   private final Reservation segmentMemory;
-  private final int maxSegmentBytes;
+  private final BacklogPacer pacer;
   private final ArrayDeque<UploadedSegment> aboveFloor = new ArrayDeque<>();
   private final ArrayDeque<UploadedSegment> aboveTarget = new ArrayDeque<>();
   private LogPoint uploaded = LogPoint.START;
@@ -79,7 +80,8 @@ final class SegmentUploader {
     this.source = source;
     this.listener = listener;
     this.segmentMemory = new Reservation(context.memory().getBudget(), MemoryPurpose.LOG);
-    this.maxSegmentBytes = context.getSegmentLimitBytes();
+    this.pacer =
+        new BacklogPacer(context.config().maxSegmentBytes(), context.getSegmentLimitBytes());
     this.lastUploadStartNanos = context.getNowNanos();
     this.uploadedThroughMillis = context.scheduler().getWallMillis();
     this.uploadingThroughMillis = uploadedThroughMillis;
@@ -114,6 +116,11 @@ final class SegmentUploader {
     return appendedWeight - uploadedWeight;
   }
 
+  /** Whether it ships what an outage has left. */
+  boolean hasBacklog() {
+    return pacer.hasBacklog();
+  }
+
   boolean isUploadSlowerThan(long nanos) {
     return uploading && context.getNowNanos() - lastUploadStartNanos > nanos;
   }
@@ -132,11 +139,12 @@ final class SegmentUploader {
     }
     long nowNanos = context.getNowNanos();
     if (urgent
+        || pacer.hasBacklog()
         || getUnuploadedBytes() >= context.config().maxSegmentBytes() / 4
         || nowNanos - lastUploadStartNanos >= context.config().segmentInterval().toNanos()) {
       uploading = true;
       lastUploadStartNanos = nowNanos;
-      source.readEntries(uploaded.offset(), maxSegmentBytes, this::encodeSegment);
+      source.readEntries(uploaded.offset(), pacer.getSegmentLimitBytes(), this::encodeSegment);
     }
   }
 
@@ -149,7 +157,8 @@ final class SegmentUploader {
     }
     long maxWeight =
         Math.max(
-            run.entries().getFirst().getWeight(), Math.min(getUnuploadedBytes(), maxSegmentBytes));
+            run.entries().getFirst().getWeight(),
+            Math.min(getUnuploadedBytes(), pacer.getSegmentLimitBytes()));
     segmentMemory.resizeTo(Segment.ENCODING_COPY_COUNT * maxWeight);
     var segment = new Segment(incarnation, uploaded.slot(), Segment.Kind.DATA, run);
     context.scheduler().runInBackground(() -> EncodedSegment.encode(segment), this::createSegment);
@@ -196,27 +205,39 @@ final class SegmentUploader {
       return;
     }
     segmentMemory.resizeTo(MemoryBudget.getArrayBytes(encoded.body().length));
+    BucketClient bucket = context.segmentBucket();
+    long startNanos = context.getNowNanos();
+    long initialRetryCount = bucket.getRetryCount();
+    long initialWeight = appendedWeight;
     upload =
-        new ConditionalWriter(context.segmentBucket())
+        new ConditionalWriter(bucket)
             .write(
                 Segment.getKey(incarnation, uploaded.slot()),
                 null,
                 encoded.body(),
                 outcome -> {
                   switch (outcome) {
-                    case ConditionalWriter.Applied _ -> completeUpload(encoded);
+                    case ConditionalWriter.Applied _ ->
+                        completeUpload(
+                            encoded,
+                            new BacklogPacer.Upload(
+                                context.getNowNanos() - startNanos,
+                                bucket.getRetryCount() > initialRetryCount,
+                                appendedWeight - initialWeight));
                     case ConditionalWriter.Superseded _ -> listener.handleFenced();
                   }
                 });
   }
 
-  private void completeUpload(EncodedSegment encoded) {
+  private void completeUpload(EncodedSegment encoded, BacklogPacer.Upload completed) {
     uploading = false;
     segmentMemory.release();
     uploaded = encoded.end();
     uploadedThroughMillis = uploadingThroughMillis;
     var record = new UploadedSegment(uploaded, encoded.weight(), lastUploadStartNanos);
     uploadedWeight += record.weight();
+    pacer.recordUpload(
+        completed, context.segmentBucket().getBaseWriteNanos(), getUnuploadedBytes());
     aboveFloor.add(record);
     aboveTarget.add(record);
     listener.handleUploaded();

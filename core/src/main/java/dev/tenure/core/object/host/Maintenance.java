@@ -83,7 +83,9 @@ final class Maintenance<R extends ResidentObject> {
       object.requestRelease(_ -> object.isIdle() && isIdleReleaseAllowed());
     } else if (isCheckpointDue(object) || (isIdle && object.getBufferedBytes() > 0)) {
       // A checkpoint can store a snapshot only while the state is in memory.
-      object.requestCheckpoint();
+      if (!ownership.getLog().defersCheckpoints()) {
+        object.requestCheckpoint();
+      }
     } else if (isIdle
         && !object.isWritingImage()
         // An eviction counts on the queued images, and its own wait behind them.
