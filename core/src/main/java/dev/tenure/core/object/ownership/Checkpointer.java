@@ -416,11 +416,26 @@ final class Checkpointer {
    * writer has the head.
    */
   void writeClaim(TrailingClaim claim, Consumer<Boolean> callback) {
+    // A long tail in the head would burden each of its readers, and be uploaded again as a chunk.
+    new ManifestWriter(
+            ownership.getHost().backgroundStore(),
+            config,
+            objectKey,
+            claim.base().head().revision(),
+            claim.manifest())
+        .append(
+            List.of(),
+            null,
+            config.inlineBytes(),
+            manifest -> writeClaimHead(claim, manifest, callback));
+  }
+
+  private void writeClaimHead(TrailingClaim claim, Manifest manifest, Consumer<Boolean> callback) {
     HostContext<?> host = ownership.getHost();
     var writer = new OwnerHeadWriter(ownership, host.backgroundStore(), objectKey);
     writer.writeHead(
         claim.base(),
-        claim.createHead(),
+        claim.createHead(manifest),
         written -> {
           stored = written;
           host.witnesses().recordHead(objectKey, written.head(), () -> callback.accept(true));

@@ -25,10 +25,15 @@ record TrailingClaim(
     long timeMillis,
     boolean needsWakeUp) {
   Head createHead() {
+    return createHead(manifest);
+  }
+
+  /** {@code stored} has the records of {@link #manifest}, some of them in chunks. */
+  Head createHead(Manifest stored) {
     Head head =
         base.head()
-            .passToHeir(manifest, schemaVersion, Verdict.COMPLETE, timeMillis, heirLog)
-            .advance(manifest, 0);
+            .passToHeir(stored, schemaVersion, Verdict.COMPLETE, timeMillis, heirLog)
+            .advance(stored, 0);
     return needsWakeUp ? head.withIndexedWakeUp(timeMillis) : head;
   }
 
