@@ -17,26 +17,30 @@ final class CongestionWindow {
   private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final int ROUND_INCREMENT = 2;
+  private static final int MAX_GROWTH_COST = 16;
   private static final int MAX_SIZE = 1 << 16;
 
   /**
    * @param slowStartGain the growth for each unit of cost that is answered without a delay
+   * @param minRate the cost a second that a delay alone cannot take away. It carries the work of a
+   *     store that has just become slower, until the base latency has adapted.
    */
-  record Settings(long targetDelayNanos, int minSize, int initialSize, int slowStartGain) {}
+  record Settings(
+      long targetDelayNanos, int minSize, int initialSize, int slowStartGain, int minRate) {}
 
   private final Settings settings;
   private double size;
   private int usedSize;
-  private boolean wasFullInRound;
+  private int peakUsedSize;
   private long lastFullNanos;
-  private long lastDecreaseNanos;
+  private long lastChangeNanos;
   private long lastCongestionNanos;
 
   CongestionWindow(Settings settings, long nowNanos) {
     this.settings = settings;
     this.size = settings.initialSize();
     this.lastFullNanos = nowNanos - IDLE_NANOS;
-    this.lastDecreaseNanos = nowNanos;
+    this.lastChangeNanos = nowNanos;
     this.lastCongestionNanos = nowNanos - SLOW_START_DELAY_NANOS;
   }
 
@@ -52,14 +56,10 @@ final class CongestionWindow {
     return usedSize == 0;
   }
 
-  boolean isMinimal() {
-    return size < settings.minSize() + 2 * ROUND_INCREMENT;
-  }
-
   void addCost(int cost, long nowNanos) {
     usedSize += cost;
+    peakUsedSize = Math.max(peakUsedSize, usedSize);
     if (usedSize >= size) {
-      wasFullInRound = true;
       lastFullNanos = nowNanos;
     }
   }
@@ -72,33 +72,58 @@ final class CongestionWindow {
   void recordAnswer(int cost, long startNanos, long delayNanos, long nowNanos) {
     boolean wasFull = usedSize >= size || lastFullNanos - startNanos >= 0;
     if (wasFull && isInSlowStart(nowNanos) && delayNanos < settings.targetDelayNanos() / 2) {
-      size = Math.min(MAX_SIZE, size + settings.slowStartGain() * cost);
+      size = Math.min(MAX_SIZE, size + settings.slowStartGain() * Math.min(cost, MAX_GROWTH_COST));
     }
   }
 
   void endRound(DelayEstimator.Round round, long nowNanos) {
-    long targetNanos = settings.targetDelayNanos();
-    double delayFactor =
-        (double) (round.baseNanos() + targetNanos) / (round.baseNanos() + round.delayNanos());
-    double factor = Math.clamp(Math.min(delayFactor, 1 - round.throttledShare() / 2), 0.5, 1);
-    if (factor < 1) {
+    boolean isCongested =
+        round.delayNanos() > settings.targetDelayNanos() || round.throttledShare() > 0;
+    if (isCongested) {
       lastCongestionNanos = nowNanos;
-      // Requests that started before the previous decrease do not show its effect.
-      if (round.lastStartNanos() - lastDecreaseNanos >= 0) {
-        lastDecreaseNanos = nowNanos;
-        size = Math.max(settings.minSize(), size * factor + (wasFullInRound ? ROUND_INCREMENT : 0));
-      }
-    } else if (wasFullInRound) {
-      double increment = round.delayNanos() < targetNanos / 2 ? size / 4 : 0;
-      size = Math.min(MAX_SIZE, size + Math.max(ROUND_INCREMENT, increment));
     }
-    wasFullInRound = usedSize >= size;
+    // Requests that started before the previous change do not show its effect.
+    if (round.lastStartNanos() - lastChangeNanos >= 0) {
+      size =
+          Math.clamp(
+              isCongested ? getDecreasedSize(round) : getIncreasedSize(round),
+              settings.minSize(),
+              MAX_SIZE);
+      lastChangeNanos = nowNanos;
+      peakUsedSize = usedSize;
+    }
+  }
+
+  private double getDecreasedSize(DelayEstimator.Round round) {
+    double latencyNanos = round.baseNanos() + round.delayNanos();
+    double factor =
+        Math.clamp((round.baseNanos() + settings.targetDelayNanos()) / latencyNanos, 0.5, 1);
+    double effectiveSize = Math.min(size, Math.max(peakUsedSize, getRestartSize()));
+    if (round.throttledShare() > 0) {
+      return effectiveSize * Math.min(factor, 1 - round.throttledShare() / 2);
+    }
+    return Math.max(
+        effectiveSize * factor + (peakUsedSize >= size ? ROUND_INCREMENT : 0),
+        settings.minRate() * latencyNanos / 1e9);
+  }
+
+  private double getIncreasedSize(DelayEstimator.Round round) {
+    if (peakUsedSize < size) {
+      return size;
+    }
+    return size
+        + Math.max(
+            ROUND_INCREMENT, round.delayNanos() < settings.targetDelayNanos() / 2 ? size / 4 : 0);
+  }
+
+  private int getRestartSize() {
+    return settings.initialSize() / 4;
   }
 
   /** All nodes resume together after an outage, so the window starts small and grows slowly. */
   void restart(long nowNanos) {
-    size = Math.max(settings.minSize(), settings.initialSize() / 4);
-    lastDecreaseNanos = nowNanos;
+    size = getRestartSize();
+    lastChangeNanos = nowNanos;
     lastCongestionNanos = nowNanos;
   }
 

@@ -24,6 +24,11 @@ final class DelayEstimator {
   private static final long NANOS_PER_BODY_COST = 1_600_000;
 
   private static final long BODY_COST_PER_ROUND_TRIP = 32;
+
+  /** The allowance for a larger body is so uncertain that it may hide a queue. */
+  private static final int MAX_SMALL_BODY_COST = 4;
+
+  private static final long MAX_JITTER_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
   private static final long UNKNOWN = Long.MAX_VALUE;
 
   /**
@@ -54,12 +59,14 @@ final class DelayEstimator {
     }
   }
 
-  private BaseLatency readLatency = new BaseLatency();
-  private BaseLatency writeLatency = new BaseLatency();
+  private final BaseLatency readLatency = new BaseLatency();
+  private final BaseLatency writeLatency = new BaseLatency();
   private long roundStartNanos;
   private long lastStartNanos;
   private long minDelayNanos = UNKNOWN;
+  private long minSmallDelayNanos = UNKNOWN;
   private int answerCount;
+  private int smallAnswerCount;
   private int throttledCount;
 
   DelayEstimator(long nowNanos) {
@@ -71,20 +78,21 @@ final class DelayEstimator {
     return (isWrite ? writeLatency : readLatency).getNanos();
   }
 
-  /** Forgets the base latencies, because the store has become slower. */
-  void resetBaseLatencies() {
-    readLatency = new BaseLatency();
-    writeLatency = new BaseLatency();
-  }
-
   /** Returns the request's queueing delay. */
   long recordAnswer(boolean isWrite, int bodyCost, long startNanos, long nowNanos) {
     long latencyNanos = nowNanos - startNanos;
     (isWrite ? writeLatency : readLatency).addSample(latencyNanos, nowNanos);
     long baseNanos = getBaseNanos(isWrite);
     long transferNanos = bodyCost * (NANOS_PER_BODY_COST + baseNanos / BODY_COST_PER_ROUND_TRIP);
-    long delayNanos = Math.max(0, latencyNanos - baseNanos * 3 / 2 - transferNanos);
+    long delayNanos =
+        Math.max(
+            0,
+            latencyNanos - baseNanos - Math.min(baseNanos / 2, MAX_JITTER_NANOS) - transferNanos);
     minDelayNanos = Math.min(minDelayNanos, delayNanos);
+    if (bodyCost <= MAX_SMALL_BODY_COST) {
+      minSmallDelayNanos = Math.min(minSmallDelayNanos, delayNanos);
+      smallAnswerCount++;
+    }
     if (answerCount++ == 0 || startNanos - lastStartNanos > 0) {
       lastStartNanos = startNanos;
     }
@@ -103,7 +111,7 @@ final class DelayEstimator {
     double share = (double) throttledCount / (throttledCount + answerCount);
     var round =
         new Round(
-            minDelayNanos,
+            smallAnswerCount >= MIN_ROUND_ANSWER_COUNT - 1 ? minSmallDelayNanos : minDelayNanos,
             Math.max(1, Math.max(readLatency.getNanos(), writeLatency.getNanos())),
             throttledCount > 1 && share >= MIN_THROTTLED_SHARE ? share : 0,
             lastStartNanos);
@@ -114,7 +122,9 @@ final class DelayEstimator {
   void startRound(long nowNanos) {
     roundStartNanos = nowNanos;
     minDelayNanos = UNKNOWN;
+    minSmallDelayNanos = UNKNOWN;
     answerCount = 0;
+    smallAnswerCount = 0;
     throttledCount = 0;
   }
 }

@@ -28,15 +28,12 @@ public final class RequestLimiter {
   private static final int MAX_BODY_COST = 1 << 12;
 
   private static final CongestionWindow.Settings FOREGROUND_SETTINGS =
-      new CongestionWindow.Settings(TimeUnit.MILLISECONDS.toNanos(150), 16, 128, 3);
+      new CongestionWindow.Settings(TimeUnit.MILLISECONDS.toNanos(150), 16, 128, 3, 80);
   private static final CongestionWindow.Settings BACKGROUND_SETTINGS =
-      new CongestionWindow.Settings(TimeUnit.MILLISECONDS.toNanos(40), 1, 32, 1);
+      new CongestionWindow.Settings(TimeUnit.MILLISECONDS.toNanos(40), 1, 32, 1, 10);
 
   /** After this many urgent requests in a row, another foreground request is next. */
   private static final int MAX_URGENT_RUN_LENGTH = 7;
-
-  /** A delay that outlasts this many rounds at the minimal window is the store's own latency. */
-  private static final int SLOW_STORE_ROUND_COUNT = 3;
 
   /** For how long a round's result describes the store. */
   private static final long ROUND_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -60,7 +57,6 @@ public final class RequestLimiter {
   private int inFlightCount;
   private int foregroundWaitingCount;
   private int urgentRunLength;
-  private int slowRoundCount;
   private long nextNumber = 1;
   private long lastReadStartNanos;
   private long lastWriteStartNanos;
@@ -185,12 +181,6 @@ public final class RequestLimiter {
   }
 
   private void endRound(DelayEstimator.Round round, long nowNanos) {
-    boolean isSlow =
-        foreground.isMinimal() && round.delayNanos() > FOREGROUND_SETTINGS.targetDelayNanos();
-    slowRoundCount = isSlow ? slowRoundCount + 1 : 0;
-    if (slowRoundCount == SLOW_STORE_ROUND_COUNT) {
-      estimator.resetBaseLatencies();
-    }
     foreground.endRound(round, nowNanos);
     background.endRound(
         isBackgroundOverdue
