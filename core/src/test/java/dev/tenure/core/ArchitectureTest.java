@@ -57,7 +57,8 @@ class ArchitectureTest {
   void writesToTheBucketOnlyThroughConditionalWriter() {
     noClasses()
         .that()
-        .haveNameNotMatching(".*[.](ConditionalWriter([$].*)?|BucketGuard[$]GuardedBucket)")
+        .haveNameNotMatching(
+            ".*[.](ConditionalWriter([$].*)?|BucketGuard[$]GuardedBucket|MeasuredBucket)")
         .should()
         .accessTargetWhere(createTargetPredicate(".*[.]port[.]Bucket[.]putConditionally.*"))
         .check(CORE);

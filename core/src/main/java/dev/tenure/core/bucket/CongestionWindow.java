@@ -104,7 +104,7 @@ final class CongestionWindow {
     }
     return Math.max(
         effectiveSize * factor + (peakUsedSize >= size ? ROUND_INCREMENT : 0),
-        settings.minRate() * latencyNanos / 1e9);
+        getGuaranteedSize(round));
   }
 
   private double getIncreasedSize(DelayEstimator.Round round) {
@@ -114,6 +114,21 @@ final class CongestionWindow {
     return size
         + Math.max(
             ROUND_INCREMENT, round.delayNanos() < settings.targetDelayNanos() / 2 ? size / 4 : 0);
+  }
+
+  /** Whether a delay like that of {@code round} can take little more from the window. */
+  boolean isMinimal(DelayEstimator.Round round) {
+    return size <= 1.5 * Math.max(settings.minSize(), getGuaranteedSize(round));
+  }
+
+  /** Starts over, because the delay that has shrunk the window was no queue. */
+  void reset(long nowNanos) {
+    size = Math.max(size, settings.initialSize());
+    lastCongestionNanos = nowNanos - SLOW_START_DELAY_NANOS;
+  }
+
+  private double getGuaranteedSize(DelayEstimator.Round round) {
+    return settings.minRate() * (round.baseNanos() + round.delayNanos()) / 1e9;
   }
 
   private int getRestartSize() {

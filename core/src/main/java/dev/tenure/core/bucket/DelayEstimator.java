@@ -18,7 +18,7 @@ final class DelayEstimator {
   private static final double MIN_THROTTLED_SHARE = 0.1;
 
   /** A base latency is the minimum of the current period and the previous one. */
-  private static final long BASE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(60);
+  private static final long BASE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /** One connection carries at least 20 MB/s, and 1 MiB in each round trip. */
   private static final long NANOS_PER_BODY_COST = 1_600_000;
@@ -27,6 +27,12 @@ final class DelayEstimator {
 
   /** The allowance for a larger body is so uncertain that it may hide a queue. */
   private static final int MAX_SMALL_BODY_COST = 4;
+
+  /** Twice the highest target of a window. */
+  private static final long MIN_SLOW_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  private static final long MIN_SLOW_DURATION_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final int MIN_SLOW_ROUND_COUNT = 8;
 
   private static final long MAX_JITTER_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
   private static final long UNKNOWN = Long.MAX_VALUE;
@@ -54,6 +60,13 @@ final class DelayEstimator {
       currentNanos = Math.min(currentNanos, latencyNanos);
     }
 
+    void raise(long addedNanos) {
+      if (currentNanos != UNKNOWN) {
+        currentNanos = getNanos() + addedNanos;
+        previousNanos = UNKNOWN;
+      }
+    }
+
     long getNanos() {
       return currentNanos == UNKNOWN ? 0 : Math.min(currentNanos, previousNanos);
     }
@@ -68,6 +81,9 @@ final class DelayEstimator {
   private int answerCount;
   private int smallAnswerCount;
   private int throttledCount;
+  private int slowRoundCount;
+  private long slowSinceNanos;
+  private long minSlowDelayNanos;
 
   DelayEstimator(long nowNanos) {
     roundStartNanos = nowNanos;
@@ -76,6 +92,30 @@ final class DelayEstimator {
   /** Returns the lowest recent latency, or 0 before the first answer. */
   long getBaseNanos(boolean isWrite) {
     return (isWrite ? writeLatency : readLatency).getNanos();
+  }
+
+  /**
+   * Takes a high delay for the store's own latency once it has lasted for seconds, although the
+   * windows are minimal: a queue would have drained by then. Returns whether it has done so.
+   */
+  boolean tryAdoptLatency(Round round, boolean isWindowMinimal, long nowNanos) {
+    if (!isWindowMinimal || round.delayNanos() < MIN_SLOW_DELAY_NANOS) {
+      slowRoundCount = 0;
+      return false;
+    }
+    if (slowRoundCount++ == 0) {
+      slowSinceNanos = nowNanos;
+      minSlowDelayNanos = UNKNOWN;
+    }
+    minSlowDelayNanos = Math.min(minSlowDelayNanos, round.delayNanos());
+    if (slowRoundCount < MIN_SLOW_ROUND_COUNT
+        || nowNanos - slowSinceNanos < MIN_SLOW_DURATION_NANOS) {
+      return false;
+    }
+    slowRoundCount = 0;
+    readLatency.raise(minSlowDelayNanos);
+    writeLatency.raise(minSlowDelayNanos);
+    return true;
   }
 
   /** Returns the request's queueing delay. */

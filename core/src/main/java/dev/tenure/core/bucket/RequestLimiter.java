@@ -181,6 +181,11 @@ public final class RequestLimiter {
   }
 
   private void endRound(DelayEstimator.Round round, long nowNanos) {
+    if (estimator.tryAdoptLatency(round, foreground.isMinimal(round), nowNanos)) {
+      foreground.reset(nowNanos);
+      background.reset(nowNanos);
+      return;
+    }
     foreground.endRound(round, nowNanos);
     background.endRound(
         isBackgroundOverdue
