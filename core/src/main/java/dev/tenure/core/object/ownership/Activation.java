@@ -64,6 +64,9 @@ public final class Activation<R extends ResidentObject> {
 
   private static final long TAKEOVER_POLL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** All objects of a log poll, which would delay its recovery on a congested bucket. */
+  private static final int MAX_SKIPPED_POLL_COUNT = 6;
+
   interface Placer<R> {
     /** Returns a client whose priority follows that of the waiting requests. */
     BucketClient getBucket();
@@ -132,6 +135,7 @@ public final class Activation<R extends ResidentObject> {
   /** When the search for the head started; null if that head must not be inherited. */
   private @Nullable Long searchStartNanos;
 
+  private int skippedPollCount;
   private boolean hasBaseState;
   private boolean isClaiming;
   private boolean isSearching = true;
@@ -664,9 +668,8 @@ public final class Activation<R extends ResidentObject> {
   }
 
   /**
-   * Polls the head while requests wait and the bucket has room, until {@code isDone} completes. A
-   * head that {@code isReplacement} accepts completes it with false, and goes to {@code
-   * onReplaced}.
+   * Polls the head while requests wait, until {@code isDone} completes. A head that {@code
+   * isReplacement} accepts completes it with false, and goes to {@code onReplaced}.
    */
   private void watchHead(
       Pending<Boolean> isDone, Predicate<Head> isReplacement, Consumer<StoredHead> onReplaced) {
@@ -688,7 +691,9 @@ public final class Activation<R extends ResidentObject> {
             .schedule(
                 TAKEOVER_POLL_NANOS,
                 () -> {
-                  if (placer.hasWaiters() && !store.getBucket().isCongested()) {
+                  if (placer.hasWaiters()
+                      && (!store.getBucket().isCongested()
+                          || ++skippedPollCount % MAX_SKIPPED_POLL_COUNT == 0)) {
                     store.readHead(key, onHead);
                   } else if (!ownership.isEnded()) {
                     watchHead(isDone, isReplacement, onReplaced);

@@ -301,8 +301,12 @@ final class ActivationQueue {
    */
   boolean hasBacklog(IncarnationId formerOwner) {
     return takeoverLanes.containsKey(formerOwner)
-        || !headReads.waiting.isEmpty()
+        || hasWaitingHeadReads()
         || headReads.running.stream().anyMatch(read -> read.getReadDelayNanos() > SLOW_READ_NANOS);
+  }
+
+  boolean hasWaitingHeadReads() {
+    return !headReads.waiting.isEmpty();
   }
 
   Ticket createTicket() {

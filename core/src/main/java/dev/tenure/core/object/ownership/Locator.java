@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.bucket.BucketProgress;
 import dev.tenure.core.bucket.Priority;
 import dev.tenure.core.cluster.placement.HeirPredictor;
 import dev.tenure.core.cluster.placement.Placement;
@@ -45,12 +46,6 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
 
   private static final int MAX_LOOKUP_COUNT = 40_000;
 
-  /**
-   * For each shard. These still try the bucket in an outage, which may concern only other keys.
-   * More would pile up until they exclude the lookups of running objects.
-   */
-  private static final int MAX_OUTAGE_LOOKUP_COUNT = 2;
-
   /** From this hop on, a node claims what it can host, so that differing views cannot loop. */
   private static final int FINAL_HOP = 2;
 
@@ -67,6 +62,9 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
 
   /** A lookup that an outage has interrupted waits for this long in all before it is refused. */
   private static final long OUTAGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Longer than the interval between two renewals of a lease. */
+  private static final long LEASE_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   /** Far above the round trip in which a request that has timed out joins its lookup again. */
   private static final long REJOIN_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -232,6 +230,18 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
     return bucket.getReadProgress().isOutage() || bucket.getWriteProgress().isOutage();
   }
 
+  /**
+   * Whether new lookups leave the bucket alone, since they would pile up until they exclude those
+   * of running objects. On an idle node two failing keys look like an outage, which the success of
+   * a lookup then ends.
+   */
+  private boolean isBucketUnusable() {
+    BucketProgress writes = bucket.getWriteProgress();
+    long silenceNanos = host.scheduler().getMonotonicNanos() - writes.getLastSuccessNanos();
+    return (writes.isOutage() && silenceNanos >= LEASE_SILENCE_NANOS)
+        || (bucket.getReadProgress().isOutage() && queue.hasWaitingHeadReads());
+  }
+
   private final class Waiter implements Cancellable {
     final Hints hints;
 
@@ -345,7 +355,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
         complete(answer);
         return;
       }
-      if (knownHead == null && isInOutage() && lookups.size() > MAX_OUTAGE_LOOKUP_COUNT) {
+      if (knownHead == null && isBucketUnusable()) {
         host.recordEvent("lookup_without_bucket");
         if (!ownership.getOwnerSearch().findOwner(id, this::completeOrRestart)) {
           complete(refuseInOutage());

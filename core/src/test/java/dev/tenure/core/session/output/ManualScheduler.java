@@ -34,7 +34,7 @@ public final class ManualScheduler implements Scheduler {
     tasks.forEach(Runnable::run);
   }
 
-  void runFor(Duration duration) {
+  public void runFor(Duration duration) {
     for (long endNanos = nowNanos + duration.toNanos(); nowNanos < endNanos; ) {
       runIteration();
     }
@@ -73,7 +73,7 @@ public final class ManualScheduler implements Scheduler {
 
   @Override
   public void defer(Runnable task) {
-    throw new UnsupportedOperationException();
+    schedule(0, task);
   }
 
   @Override

@@ -56,6 +56,8 @@ final class FakeNode implements ObjectDirectory<FakeNode.Resident> {
   /** If set, every lookup at this node fails after this delay. */
   Duration lookupFailureDelay;
 
+  HostError lookupFailure = HostError.of(ErrorCode.UNAVAILABLE, "no node can run the object");
+
   final FakeFleet fleet;
 
   FakeNode(FakeFleet fleet, String name, RoutingConfig config, long budgetBytes) {
@@ -145,9 +147,8 @@ final class FakeNode implements ObjectDirectory<FakeNode.Resident> {
   public Cancellable locate(ObjectId objectId, Hints hints, Consumer<Location<Resident>> callback) {
     lookupCount++;
     if (lookupFailureDelay != null) {
-      HostError error = HostError.of(ErrorCode.UNAVAILABLE, "no node can run the object");
       return fleet.schedule(
-          lookupFailureDelay.toNanos(), () -> callback.accept(new Failed<>(error)));
+          lookupFailureDelay.toNanos(), () -> callback.accept(new Failed<>(lookupFailure)));
     }
     Resident resident = findResident(objectId);
     callback.accept(

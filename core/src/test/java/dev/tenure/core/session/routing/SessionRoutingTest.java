@@ -3,6 +3,7 @@ package dev.tenure.core.session.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.object.ownership.ObjectDirectory;
 import dev.tenure.core.session.Session;
 import dev.tenure.core.session.admission.InputBudget;
 import dev.tenure.core.session.endpoint.EncodedFrame;
@@ -249,6 +250,31 @@ final class SessionRoutingTest {
     fleet.runUntil(() -> object.attachments.size() == 2);
 
     assertThat(fleet.events).contains("reported_unreachable");
+  }
+
+  @Test
+  void checksTheLeaseOfASilentOwnerAtGrowingIntervals() {
+    openAttachedClient();
+    fleet.silenceOwner();
+
+    fleet.runFor(Duration.ofSeconds(10));
+
+    assertThat(fleet.events).filteredOn("reported_unreachable"::equals).hasSizeBetween(4, 6);
+  }
+
+  @Test
+  void asksTheSameNodeAgainWhileItsLookupContinues() {
+    FakeNode activating = fleet.nodes.getLast();
+    gateway.redirectTarget = activating;
+    activating.lookupFailureDelay = Duration.ofSeconds(10);
+    activating.lookupFailure =
+        activating.lookupFailure.withRetryAfterMillis(ObjectDirectory.PENDING_RETRY_MILLIS);
+    FakeClient.openFramed(gateway);
+
+    fleet.runFor(Duration.ofSeconds(35));
+
+    assertThat(activating.lookupCount).isEqualTo(4);
+    assertThat(gateway.lookupCount).isOne();
   }
 
   @Test

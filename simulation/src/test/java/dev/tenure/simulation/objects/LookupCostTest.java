@@ -1,0 +1,163 @@
+package dev.tenure.simulation.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.client.protocol.SessionListener;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.simulation.fleet.SimulatedClient;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.port.FrameFaults;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The bucket requests that it takes to find or activate an object. */
+class LookupCostTest {
+  private static final int OBJECT_COUNT = 200;
+
+  @Test
+  void readsNoLeaseToJoinARunningObject() {
+    var notes = new NoteFleet(3);
+    SimulatedNode owner = notes.fleet.getNodes().getFirst();
+    openSockets(notes, OBJECT_COUNT, owner::equals);
+    resetCounts(notes);
+
+    for (int index = 0; index < 40; index++) {
+      connect(notes, NoteFleet.getId(index), node -> !node.equals(owner));
+      notes.fleet.runFor(Duration.ofMillis(110));
+    }
+
+    assertThat(countRequests(notes, "GET leases")).isLessThan(10);
+  }
+
+  @Test
+  void readsEachHeadOnlyOnTheHeirForClientsOfALostNode() {
+    var notes = new NoteFleet(5);
+    SimulatedNode lost = notes.fleet.getNodes().getFirst();
+    List<SimulatedClient> clients = openSockets(notes, OBJECT_COUNT, lost::equals);
+    lost.kill();
+    notes.waitUntil("the log is closed", () -> notes.getEventCount("log_closed") > 0);
+    notes.fleet.runFor(Duration.ofMillis(50));
+    resetCounts(notes);
+
+    clients.forEach(client -> client.setNodeFilter(_ -> true));
+    waitUntilAttached(notes, clients);
+
+    assertThat(notes.getEventCount("object_inherited")).isEqualTo(OBJECT_COUNT);
+    assertThat(countRequests(notes, "GET heads")).isEqualTo(OBJECT_COUNT);
+  }
+
+  @Test
+  void loadsAStateOnlyOnItsOwnDiskAfterARestartOfAllNodes() {
+    var notes = new NoteFleet(4);
+    List<SimulatedClient> clients = openSockets(notes, OBJECT_COUNT, _ -> true);
+    clients.forEach(client -> client.setNodeFilter(_ -> false));
+    notes.fleet.getNodes().forEach(SimulatedNode::kill);
+    notes.fleet.getNodes().forEach(node -> node.getBucketFaults().hasS3Latency = true);
+    notes.fleet.getNodes().forEach(SimulatedNode::start);
+    notes.waitUntil("all nodes are ready", () -> notes.fleet.getReadyNodes().size() == 4);
+    resetCounts(notes);
+
+    clients.forEach(client -> client.setNodeFilter(_ -> true));
+    waitUntilAttached(notes, clients);
+
+    assertThat(notes.getEventCount("state_prefetched")).isLessThanOrEqualTo(OBJECT_COUNT);
+    assertThat(countRequests(notes, "GET heads")).isLessThanOrEqualTo(2 * OBJECT_COUNT);
+  }
+
+  @Test
+  void readsNoHeadForTheClosedSocketsOfAnotherGateway() {
+    var notes = new NoteFleet(3);
+    SimulatedNode lost = notes.fleet.getNodes().getFirst();
+    int socketCount = 3 * OBJECT_COUNT;
+    List<SimulatedClient> clients = openSockets(notes, socketCount, lost::equals);
+    lost.kill();
+    notes.waitUntil("the log is closed", () -> notes.getEventCount("log_closed") > 0);
+    for (SimulatedNode node : notes.fleet.getNodes()) {
+      node.getBucketFaults().addedOneWayNanos = Duration.ofMillis(200).toNanos();
+    }
+    clients.forEach(client -> client.setNodeFilter(_ -> true));
+    notes.fleet.runFor(Duration.ofMillis(500));
+
+    HostError reason = HostError.of(ErrorCode.UNAVAILABLE, "closed by the test");
+    clients.forEach(client -> client.getSession().close(reason));
+    notes.fleet.runFor(Duration.ofSeconds(1));
+
+    assertThat(notes.getEventCount("activation_abandoned")).isGreaterThan(socketCount * 2 / 3);
+  }
+
+  @Test
+  void createsAnObjectWithFiveRequestsBesideASlowPeer() {
+    var notes = new NoteFleet(4);
+    SimulatedNode creator = notes.fleet.getNodes().getFirst();
+    var faults = new FrameFaults();
+    faults.delayNanos = Duration.ofMillis(80).toNanos();
+    notes.fleet.getNetwork().setFrameFaults(notes.fleet.getNodes().getLast().getIndex(), faults);
+    resetCounts(notes);
+
+    waitUntilAttached(
+        notes,
+        IntStream.range(0, OBJECT_COUNT)
+            .mapToObj(index -> connect(notes, NoteFleet.getId(index), creator::equals))
+            .toList());
+
+    assertThat(countRequests(notes, "GET permits")).isBetween(1L, 4L);
+    assertThat(List.of("GET heads", "GET witnesses", "LIST history", "PUT heads", "PUT witnesses"))
+        .allSatisfy(kind -> assertThat(countRequests(notes, kind)).isEqualTo(OBJECT_COUNT));
+  }
+
+  @Test
+  void opensAnObjectWhileTheHeadsOfOthersFail() {
+    var notes = new NoteFleet(1);
+    String prefix = HistoryKeys.HEAD_PREFIX + "0";
+    Predicate<ObjectId> isFailing =
+        id -> HistoryKeys.getHeadKey(ObjectKey.of(id)).startsWith(prefix);
+    List<ObjectId> ids = IntStream.range(0, OBJECT_COUNT).mapToObj(NoteFleet::getId).toList();
+    notes.fleet.getNodes().getFirst().getBucketFaults().unavailablePrefix = prefix;
+    ids.stream().filter(isFailing).limit(4).forEach(id -> connect(notes, id, _ -> true));
+
+    for (ObjectId id : ids.stream().filter(isFailing.negate()).limit(10).toList()) {
+      notes.fleet.runFor(Duration.ofMillis(2300));
+      assertThat(notes.get(id, "a")).isEmpty();
+    }
+  }
+
+  /** Each object runs on the node of its socket, which has seen its write. */
+  private static List<SimulatedClient> openSockets(
+      NoteFleet notes, int count, Predicate<SimulatedNode> nodeFilter) {
+    List<ObjectId> ids = IntStream.range(0, count).mapToObj(NoteFleet::getId).toList();
+    List<SimulatedClient> clients = ids.stream().map(id -> connect(notes, id, nodeFilter)).toList();
+    waitUntilAttached(notes, clients);
+    ids.forEach(id -> notes.put(id, "a", "1"));
+    notes.fleet.runFor(Duration.ofSeconds(1));
+    return clients;
+  }
+
+  private static SimulatedClient connect(
+      NoteFleet notes, ObjectId id, Predicate<SimulatedNode> nodeFilter) {
+    SimulatedClient client = notes.connect(id, new SessionListener() {});
+    client.setNodeFilter(nodeFilter);
+    return client;
+  }
+
+  private static void waitUntilAttached(NoteFleet notes, List<SimulatedClient> clients) {
+    clients.forEach(
+        client -> notes.waitUntil("the socket is attached", client.getSession()::isAttached));
+  }
+
+  private static void resetCounts(NoteFleet notes) {
+    notes.fleet.getNodes().forEach(node -> node.getTraffic().resetCounts());
+  }
+
+  private static long countRequests(NoteFleet notes, String kind) {
+    return notes.fleet.getNodes().stream()
+        .mapToLong(node -> node.getTraffic().getBucketRequestCounts().getOrDefault(kind, 0L))
+        .sum();
+  }
+}
