@@ -125,7 +125,7 @@ public final class BucketSession implements AutoCloseable {
             port, loop, random, MAX_CONCURRENT_REQUESTS, BucketClient.Urgency.BACKGROUND);
     store = new HistoryStore(bucket, loop, random);
     histories = new BucketHistories(store, new BucketHistories.Scope(objectFilter, spool));
-    loop.execute(() -> watchFailures(loop.getMonotonicNanos()));
+    loop.execute(() -> watchFailures(loop.getMonotonicNanos(), 0));
   }
 
   public static BucketSession openPossiblyEmpty(S3Config config) {
@@ -609,15 +609,18 @@ public final class BucketSession implements AutoCloseable {
         : null;
   }
 
-  private void watchFailures(long healthyNanos) {
+  private void watchFailures(long healthyNanos, int previousFailureCount) {
     long nowNanos = loop.getMonotonicNanos();
     Bucket.Failure failure = findCurrentFailure();
-    if (failure != null) {
+    int failureCount = bucket.getConsecutiveFailureCount();
+    // On a slow link, the retry after a timeout can make progress for any time.
+    if (failure != null && (failure.status() != 0 || failureCount != previousFailureCount)) {
       boolean isRefusal = REFUSAL_STATUSES.contains(failure.status());
       if (nowNanos - healthyNanos >= (isRefusal ? REFUSAL_TIMEOUT_NANOS : OUTAGE_TIMEOUT_NANOS)) {
         outage = "requests to %s keep failing: %s".formatted(config.url(), failure.reason());
       }
     }
-    loop.schedule(POLL_NANOS, () -> watchFailures(failure == null ? nowNanos : healthyNanos));
+    loop.schedule(
+        POLL_NANOS, () -> watchFailures(failure == null ? nowNanos : healthyNanos, failureCount));
   }
 }

@@ -1,0 +1,124 @@
+package dev.tenure.cli.common;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tenure.core.port.Bucket;
+import dev.tenure.node.s3.S3Config;
+import dev.tenure.simulation.port.SimulatedProcess;
+import dev.tenure.simulation.port.World;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** When a command gives up on its bucket, in virtual time. */
+class BucketSessionTest {
+  private final World world = new World(1, null);
+  private final SimulatedProcess loop = new SimulatedProcess(world, "cli");
+
+  @Test
+  void waitsForATransferOfAMinuteAfterATimeout() {
+    assertThat(readKey(new SlowBucket(1))).isEmpty();
+  }
+
+  @Test
+  void reportsAnOutageAfterThirtySecondsOfTimeouts() {
+    assertThatThrownBy(() -> readKey(new SlowBucket(Integer.MAX_VALUE)))
+        .hasMessageContaining("keep failing: timeout");
+
+    assertThat(Duration.ofNanos(world.getNowNanos()).toSeconds()).isBetween(30L, 36L);
+  }
+
+  private Optional<Bucket.Found> readKey(Bucket bucket) {
+    var config = S3Config.createWithKey("s3://tenure/test", URI.create("http://store"), "a", "b");
+    return ScopedValue.where(CommandEnvironment.CURRENT, new SimulatedEnvironment(bucket))
+        .call(() -> BucketSession.openPossiblyEmpty(config).readKey("key"));
+  }
+
+  /** Its first reads time out, and the next one takes a minute. */
+  private final class SlowBucket implements Bucket {
+    private int remainingTimeoutCount;
+
+    SlowBucket(int timeoutCount) {
+      remainingTimeoutCount = timeoutCount;
+    }
+
+    @Override
+    public void get(String key, Consumer<GetResult> callback) {
+      boolean timesOut = remainingTimeoutCount-- > 0;
+      loop.schedule(
+          TimeUnit.SECONDS.toNanos(timesOut ? 2 : 60),
+          () -> callback.accept(timesOut ? new Failure(0, "timeout") : new Absent()));
+    }
+
+    @Override
+    public void putConditionally(
+        String key, @Nullable String expectedEtag, byte[] body, Consumer<PutResult> callback) {}
+
+    @Override
+    public void list(String prefix, String startAfter, Consumer<ListResult> callback) {}
+
+    @Override
+    public void delete(String key, Consumer<DeleteResult> callback) {}
+  }
+
+  private final class SimulatedEnvironment implements CommandEnvironment {
+    private final Bucket bucket;
+
+    SimulatedEnvironment(Bucket bucket) {
+      this.bucket = bucket;
+    }
+
+    @Override
+    public StoreConnection openStore(S3Config config) {
+      return new StoreConnection(loop, bucket, world::getWallMillis, () -> false, loop::terminate);
+    }
+
+    @Override
+    public <T> T waitFor(CompletableFuture<T> result, Duration timeout) throws TimeoutException {
+      sleep(timeout);
+      if (!result.isDone()) {
+        throw new TimeoutException();
+      }
+      return result.join();
+    }
+
+    @Override
+    public void sleep(Duration duration) {
+      world.getQueue().runUntil(() -> false, duration.toNanos());
+    }
+
+    @Override
+    public AdminResponse sendAdminRequest(HttpRequest request, Duration timeout) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long getWallMillis() {
+      return world.getWallMillis();
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+      return world.getNowNanos();
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+      return world.getRandom();
+    }
+
+    @Override
+    public void startTask(Runnable task) {
+      task.run();
+    }
+  }
+}
