@@ -179,13 +179,19 @@ class RestoreHandlerTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the calls after the second restore")
   void callsTheHandlerOnItsOwnStateAfterAMigrationOfSixSeconds() {
+    checkHandlerAfterMigration(Duration.ofSeconds(6));
+  }
+
+  @Test
+  @ExpectedFailure(message = "the calls after the second restore")
+  void callsTheHandlerOnItsOwnStateAfterAMigrationOfFortySeconds() {
+    checkHandlerAfterMigration(Duration.ofSeconds(40));
+  }
+
+  private void checkHandlerAfterMigration(Duration duration) {
     Position migrated = restoreIntoAnEndlessMigration();
-    fleet
-        .fleet
-        .getWorld()
-        .schedule(Duration.ofSeconds(6).toNanos(), () -> isMigrationEndless = false);
+    fleet.fleet.getWorld().schedule(duration.toNanos(), () -> isMigrationEndless = false);
 
     restoreState(migrated);
 

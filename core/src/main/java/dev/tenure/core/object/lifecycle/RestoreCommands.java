@@ -24,8 +24,11 @@ import java.util.function.LongSupplier;
  * <p>Thread: the object's shard.
  */
 final class RestoreCommands<R extends ResidentObject> {
-  /** The restore may be meant to undo one whose migration or handler never ends. */
-  private static final long HANDLER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  /**
+   * The restore may be meant to undo one whose migration never ends. It exceeds the default timeout
+   * of a handler.
+   */
+  private static final long HANDLER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final Scheduler scheduler;
   private final CommandRouter<R> router;
