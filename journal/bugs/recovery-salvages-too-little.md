@@ -8,6 +8,8 @@
 | `--replace` destroyed a write that only a snapshot had after a lost chunk. | For an intact head, only the manifest's start was checked. | `ReplacedHistory` finds the last write of the readable state that salvage cannot keep, because its record is missing, erased or imported. Unless the backup has it, the command needs `--accept-loss`. |
 | `--replace` from a standby cluster's backup salvaged nothing. | Positions were compared with the backup's end. | Each epoch of the replaced history is looked up in the backup. |
 
+An `import` over a lost head had the second and the third bug too, by reading. It now looks the epochs up in the export, and refuses a later state that only a snapshot has.
+
 **Wrong guess.** The first fix salvaged everything after the point where the histories diverge. That included the backup's own chunks, which are uploaded first.
 
 **Cost.** `--replace` reads the object's blobs twice.

@@ -29,7 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A recovery salvages every readable write that it replaces, or it fails. */
+/** A recovery or an import salvages every readable write that it replaces, or it fails. */
 class ReplacedHistoryTest extends MessageFixtureTest {
   private static final String HEAD_KEY = HistoryKeys.getHeadKey(LARGE_KEY);
 
@@ -93,23 +93,46 @@ class ReplacedHistoryTest extends MessageFixtureTest {
     checkFailure(runRestore("test", "board/large", "--replace"), "--accept-loss");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void importsOverALostHeadUnlessOnlyASnapshotHasALaterWrite(boolean isExportCurrent)
+      throws IOException {
+    String earlierExport = run("export").output();
+    appendValue("second");
+    eraseObject(LARGE, "purge");
+    String export = isExportCurrent ? run("export").output() : earlierExport;
+    deleteKey("test", HEAD_KEY);
+
+    Result result = run("import", Files.writeString(directory.resolve("file"), export).toString());
+
+    if (isExportCurrent) {
+      checkSuccess(result);
+    } else {
+      checkFailure(result, "has a later state");
+      checkSuccess(run("repair", "board/large", "--accept-loss"));
+    }
+    assertThat(run("inspect", "board/large").output()).contains("second");
+  }
+
+  @Test
+  void salvagesTheWritesThatTheExportOfAnotherClusterLacks() throws IOException {
+    writeToStandby(1);
+    String export = runOnPrefix("standby", "export").output();
+    appendValue("second");
+    storeCurrentWitness();
+    deleteKey("test", HEAD_KEY);
+
+    checkSuccess(run("import", Files.writeString(directory.resolve("file"), export).toString()));
+
+    assertThat(listSalvagedSequences()).containsExactly(2L);
+  }
+
   /** With 200 epochs, only the index of the backup shows where it has left this history. */
   @ParameterizedTest
   @CsvSource({"1, false", "200, false", "1, true"})
   void salvagesTheWritesThatTheBackupOfAnotherClusterLacks(
       int standbyEpochCount, boolean isHeadLost) {
-    checkSuccess(runRestore("standby"));
-    try (BucketSession standby = openSession("standby")) {
-      for (int index = 0; index < standbyEpochCount; index++) {
-        var position = new Position(1_000_000 + index, 2 + index);
-        appendRecords(
-            standby,
-            LARGE,
-            List.of(
-                new WriteRecord(
-                    position, 1, "user", 1, List.of(index == 0 ? createLargePut() : WRITE))));
-      }
-    }
+    writeToStandby(standbyEpochCount);
     String backupOption = "--backup-bucket=s3://tenure/standby-backup";
     checkSuccess(runOnPrefix("standby", "backup", backupOption));
     appendValue("second");
@@ -123,6 +146,21 @@ class ReplacedHistoryTest extends MessageFixtureTest {
     checkSuccess(run("restore-backup", "board/large", "--replace", backupOption));
 
     assertThat(listSalvagedSequences()).containsExactly(2L, 3L);
+  }
+
+  private void writeToStandby(int epochCount) {
+    checkSuccess(runRestore("standby"));
+    try (BucketSession standby = openSession("standby")) {
+      for (int index = 0; index < epochCount; index++) {
+        var position = new Position(1_000_000 + index, 2 + index);
+        appendRecords(
+            standby,
+            LARGE,
+            List.of(
+                new WriteRecord(
+                    position, 1, "user", 1, List.of(index == 0 ? createLargePut() : WRITE))));
+      }
+    }
   }
 
   /** Appends the first {@code pieceCount} of a restore's three pieces, each in its own chunk. */

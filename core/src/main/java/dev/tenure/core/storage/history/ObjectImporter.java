@@ -18,7 +18,10 @@ import dev.tenure.core.storage.state.WriteRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -113,7 +116,7 @@ public final class ObjectImporter {
 
   /** Like {@link #importObject}, and writes nothing. */
   public void checkObject(Source source, Consumer<HistoryResult<Outcome>> callback) {
-    findTarget(source, callback, _ -> callback.accept(new Success<>(Outcome.MISSING)));
+    findTarget(source, callback, (_, _) -> callback.accept(new Success<>(Outcome.MISSING)));
   }
 
   /** Fails with {@link Cause#CONFLICT} for an object that has an owner or other writes. */
@@ -121,13 +124,13 @@ public final class ObjectImporter {
     findTarget(
         source,
         callback,
-        target ->
+        (target, isLost) ->
             batch
                 .getInstaller()
                 .salvageWrites(
                     target,
                     source.exportedPosition(),
-                    Positions.selectAfter(source.exportedPosition()),
+                    isLost,
                     chain(callback, _ -> createObject(source, target, callback))));
   }
 
@@ -157,12 +160,18 @@ public final class ObjectImporter {
   }
 
   private void findTarget(
-      Source source, Consumer<HistoryResult<Outcome>> callback, Consumer<Target> onVacant) {
+      Source source,
+      Consumer<HistoryResult<Outcome>> callback,
+      BiConsumer<Target, Predicate<Position>> onVacant) {
     Consumer<CreationBatch.Occupant> onOccupant =
         occupant -> {
           switch (occupant) {
             case CreationBatch.Vacant(Target target) ->
-                onVacant.accept(target.raiseFirstEpoch(source.exportedPosition().epoch() + 1));
+                selectLostWrites(
+                    source,
+                    target.raiseFirstEpoch(source.exportedPosition().epoch() + 1),
+                    callback,
+                    onVacant);
             case CreationBatch.Installed installed ->
                 callback.accept(
                     new Success<>(
@@ -180,6 +189,40 @@ public final class ObjectImporter {
           }
         };
     batch.findOccupant(source.key(), source.id(), chain(callback, onOccupant));
+  }
+
+  /** Fails if the name has lost its head, and salvage cannot keep its state. */
+  private void selectLostWrites(
+      Source source,
+      Target target,
+      Consumer<HistoryResult<Outcome>> onFailure,
+      BiConsumer<Target, Predicate<Position>> onSelected) {
+    Position end = source.exportedPosition();
+    if (target.status() instanceof HeadStatus.Intact) {
+      onSelected.accept(target, Positions.selectAfter(end));
+      return;
+    }
+    EpochTable epochs = source.epochs().table();
+    ReplacedHistory.readHistory(
+        store,
+        target,
+        end,
+        replaced -> {
+          Predicate<Position> isLost =
+              replaced
+                  .findLostWrites(
+                      last ->
+                          Optional.ofNullable(epochs.findSurvivingPosition(last, end.sequence())))
+                  .orElse(Positions.selectAfter(end));
+          if (isLost.test(replaced.lastInSnapshot())) {
+            onFailure.accept(
+                new Failure<>(
+                    Cause.CONFLICT,
+                    "is damaged, and has a later state that salvage cannot keep, because its records are missing, purged or expired; run 'tenure repair', or delete it with --force to replace it"));
+          } else {
+            onSelected.accept(target, isLost);
+          }
+        });
   }
 
   private void createObject(

@@ -15,15 +15,18 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
- * What the bucket has of the history that a recovery replaces.
+ * What the bucket has of the history that a recovery or an import replaces.
  *
  * @param end the last position of the replacement
  * @param lineage the last sequence of each epoch
- * @param lastUnsalvageable the last write that the latest readable state includes and that salvage
- *     cannot keep, because its record is missing, erased or imported
+ * @param lastInSnapshot the last write of the latest readable state that only a snapshot has
+ * @param lastUnsalvageable like it, or a later one whose record is erased or imported
  */
 public record ReplacedHistory(
-    Position end, NavigableMap<Long, Long> lineage, Position lastUnsalvageable) {
+    Position end,
+    NavigableMap<Long, Long> lineage,
+    Position lastInSnapshot,
+    Position lastUnsalvageable) {
   /** Thread: the event loop. */
   public static void readHistory(
       HistoryStore store, Target target, Position end, Consumer<ReplacedHistory> callback) {
@@ -38,16 +41,22 @@ public record ReplacedHistory(
           RepairPlan.Chain chain =
               new RepairPlan(remains, epoch -> epoch > ownEpoch && epoch <= lastForeignEpoch)
                   .getChain();
+          SnapshotRef start = chain.start();
+          Position lastInSnapshot =
+              start == null || start.isEmpty() ? Position.START : start.mark().position();
           List<Position> unsalvageable =
               List.of(
-                  SnapshotRef.getMark(chain.start()).position(),
+                  lastInSnapshot,
                   remains.findLastUnsalvageable(chain.lineage()),
                   target.status() instanceof HeadStatus.Intact
                       ? target.getHead().manifest().getStart().position()
                       : Position.START);
           callback.accept(
               new ReplacedHistory(
-                  end, chain.lineage(), Collections.max(unsalvageable, WRITE_ORDER)));
+                  end,
+                  chain.lineage(),
+                  lastInSnapshot,
+                  Collections.max(unsalvageable, WRITE_ORDER)));
         });
   }
 
