@@ -4,6 +4,7 @@ import { randomUUID } from 'node:crypto';
 import { join } from 'node:path';
 import { afterAll, beforeAll, beforeEach, describe, expect, onTestFinished, test } from 'vitest';
 import { DevCluster } from '../../tools/e2e/src/test/typescript/dev-cluster.js';
+import { expectFailure } from '../../tools/testing/src/main/typescript/expect-failure.js';
 import { PlainClient } from './plain-client.js';
 
 const PROJECT_DIRECTORY = join(import.meta.dirname, 'transaction-application');
@@ -53,6 +54,10 @@ async function openPlainSocket(): Promise<PlainClient> {
   onTestFinished(() => client.socket.terminate());
   expect(await client.receive()).toBe('welcome');
   return client;
+}
+
+async function readInstanceId(): Promise<unknown> {
+  return (await openPlainSocket()).exchange('');
 }
 
 /** Checks that another user's socket has the same instance after `action` as before. */
@@ -137,6 +142,27 @@ describe('a rollback', () => {
     await request('wakeAndRollBack/awaitsPoll');
 
     expect(await answer).toMatchObject({ code: 'handler_failed' });
+  });
+
+  test('keeps the instance after the transaction has awaited a request that it has woken', async () => {
+    const { answer } = await startPoll();
+    const instanceId = await readInstanceId();
+
+    await Promise.all([request('wakeAndRollBack/awaitsPoll'), answer]);
+
+    await expectFailure('the instance', async () =>
+      expect(await readInstanceId(), 'the instance').toBe(instanceId),
+    );
+  });
+
+  test('of too many SQL pages keeps the instance', async () => {
+    const instanceId = await readInstanceId();
+
+    expect(await request('writeTooManyPages')).toHaveProperty('code');
+
+    await expectFailure('the instance', async () =>
+      expect(await readInstanceId(), 'the instance').toBe(instanceId),
+    );
   });
 
   test('of a handler with writes fails the request that it has woken', async () => {

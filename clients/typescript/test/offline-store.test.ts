@@ -1076,6 +1076,21 @@ test('takes over the writes that a frozen tab has resumed', async () => {
   expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/resumed=1', 'a/own=1']);
 });
 
+/** The library of 0.3.0 resumes a queue only if its lock is free. */
+test('a frozen tab leaves the lock of its resumed writes to a tab of an earlier release', async () => {
+  (await openBlockedResumer()).freezeAll();
+  await browser.advanceTime(20_000);
+
+  const { locks } = browser.storage.connectTab().globals.navigator as Navigator;
+  const { held = [] } = await browser.waitFor(locks.query());
+
+  const heartbeat = held.find(({ name }) => name?.startsWith('tenure-client/heartbeat/'));
+  const resumedLockNames = heartbeat?.name?.split(' ').slice(1) ?? [];
+  await expectFailure('the locks of resumed writes', () =>
+    expect(resumedLockNames, 'the locks of resumed writes').toEqual([]),
+  );
+});
+
 /** Opens two tabs together. The first resumes a write `delayMillis` after its `open`, and freezes. */
 async function sendBesideFrozenTab(delayMillis: number): Promise<void> {
   const author = await openSyncedTab();
@@ -1146,6 +1161,23 @@ test('a browser crash that undoes localStorage does not undo object_deleted', as
 
   const { client } = await browser.openTab();
   expect([client.pendingWriteCount, describeHeldWrites(client)]).toEqual([0, []]);
+});
+
+test('a browser crash right after object_deleted does not undo it', async () => {
+  const tab = await openStaleTab();
+  await leaveUnsavedWrite();
+  const restoreItems = browser.storage.snapshotLocalStorage();
+  tab.store.detach(true);
+  tab.client.close();
+
+  tab.crash();
+  browser.storage.clearLocalStorage();
+  restoreItems();
+
+  const { client } = await browser.openTab();
+  await expectFailure('the writes after the crash', () =>
+    expect(client.pendingWriteCount, 'the writes after the crash').toBe(0),
+  );
 });
 
 test('discards saved writes although the quota has no room for a tombstone', async () => {

@@ -55,6 +55,12 @@ export const requests: Record<string, Command | undefined> = {
       return (error as RefusedError).code;
     }
   },
+  writeTooManyPages({ ctx: { storage } }) {
+    storage.sql.exec('CREATE TABLE large (value)');
+    for (let count = 0; count < 20; count++) {
+      storage.sql.exec('INSERT INTO large VALUES (randomblob(1e6))');
+    }
+  },
   deleteAll: ({ ctx }) => ctx.storage.deleteAll(),
   setAutoResponse: ({ ctx }) =>
     ctx.setWebSocketAutoResponse(new WebSocketRequestResponsePair('ping', 'pong')),

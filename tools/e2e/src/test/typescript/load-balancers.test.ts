@@ -160,6 +160,19 @@ describe.for(BALANCERS)('$program', (balancer) => {
     expect(firstNode.lastHeaders).toMatchObject(headers);
   });
 
+  test.for(['a%00b', '..%2F..%2F..%2Fb'])('passes the object name %s', async (name, context) => {
+    const { url } = await startWithStubs(context);
+
+    const { status } = await fetch(`${url}/objects/board/${name}`);
+
+    const checkStatus = () => expect(status, 'the status for that name').toBe(200);
+    if (balancer.program === 'nginx') {
+      await expectFailure('the status for that name', checkStatus);
+    } else {
+      checkStatus();
+    }
+  });
+
   test("passes on an object's 503 without a retry", async (context) => {
     const { firstNode, objectUrl, listRequests } = await startWithStubs(context);
     firstNode.objectStatus = 503;

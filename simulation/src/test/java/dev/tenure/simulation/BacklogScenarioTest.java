@@ -14,6 +14,7 @@ import dev.tenure.simulation.fleet.SimulationConfigs;
 import dev.tenure.simulation.port.Volume;
 import dev.tenure.simulation.workload.Ledger;
 import dev.tenure.simulation.workload.SocketClient;
+import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,10 +90,20 @@ class BacklogScenarioTest {
 
   @Test
   void recoveryIndexesTheBacklogOnDisksThatItHasFilled() {
+    recoverBacklogWithFreeSpace(15L * FILE_BYTES);
+  }
+
+  @Test
+  @ExpectedFailure(message = "the scans of the log")
+  void recoveryReadsTheBacklogOnceIfItsIndexDoesNotFit() {
+    recoverBacklogWithFreeSpace(5L * FILE_BYTES);
+  }
+
+  private void recoverBacklogWithFreeSpace(long freeBytes) {
     writeBacklog();
     for (SimulatedNode node : cluster.getNodes()) {
       Volume journal = node.getDirectory().getJournal();
-      journal.capacityBytes = journal.getUsedBytes() + 15L * FILE_BYTES;
+      journal.capacityBytes = journal.getUsedBytes() + freeBytes;
     }
     cluster.getNodes().forEach(SimulatedNode::kill);
     for (SimulatedNode node : cluster.getNodes()) {
@@ -103,7 +114,7 @@ class BacklogScenarioTest {
     cluster.endBucketOutage();
     write();
 
-    assertThat(cluster.getEventCount("log_scanned")).isZero();
+    assertThat(cluster.getEventCount("log_scanned")).as("the scans of the log").isZero();
     checkThatAllIsShipped();
   }
 

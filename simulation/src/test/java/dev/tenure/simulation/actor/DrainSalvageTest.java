@@ -19,9 +19,12 @@ import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.objects.BucketAccess;
 import dev.tenure.simulation.port.BucketStore;
+import dev.tenure.testing.ExpectedFailure;
+import dev.tenure.wire.FormatVersion;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,6 +46,27 @@ class DrainSalvageTest extends DamageFixture {
     checkRefusal();
     checkCompleteRepair("a=12");
     assertThat(List.of(presentPosition(first), presentPosition(second))).containsOnly(200);
+  }
+
+  @Test
+  @ExpectedFailure(message = "the nodes that still run")
+  void shutsDownWithWritesToSalvageWhileTheLatestFormatCannotBeEnabled() {
+    StoredFormats.restartWithFormat(objects, FormatVersion.MIN_ENABLED, FormatVersion.MIN_ENABLED);
+    objects.post(FIRST, "put a 1");
+    SimulatedNode owner = objects.findOwner(FIRST);
+    StoredFormats.restartNode(objects, owner, FormatVersion.ERASURE_LIMIT);
+    Map<String, byte[]> earlierHead = writeAndRemoveHead(5);
+    objects.post(FIRST, "put a 2");
+    assertThat(objects.findOwner(FIRST)).isEqualTo(owner);
+    bucket.replaceKeys(HEAD_KEY, earlierHead);
+    objects.runFor(Duration.ofSeconds(10));
+
+    owner.shutDown(() -> {});
+    objects.runFor(Duration.ofMinutes(2));
+
+    assertThat(Stream.of(owner).filter(SimulatedNode::isRunning))
+        .as("the nodes that still run")
+        .isEmpty();
   }
 
   @Test
