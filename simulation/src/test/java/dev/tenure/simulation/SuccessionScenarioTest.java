@@ -3,7 +3,6 @@ package dev.tenure.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.cluster.lease.Lease;
-import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Succession;
 import dev.tenure.simulation.fleet.SimulatedNode;
@@ -11,8 +10,6 @@ import dev.tenure.simulation.port.FrameFaults;
 import dev.tenure.simulation.workload.Ledger;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.IntStream;
-import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
 
 /** The choice of heirs in a slow or starting fleet, and the cost of their finishes (R22). */
@@ -46,25 +43,17 @@ class SuccessionScenarioTest {
   }
 
   @Test
-  void restartedNodeIndexesOnlyItsOwnLog() {
-    startNodes(3);
-    IntStream.range(0, 30).mapToObj(Ledger::getObjectId).forEach(cluster::writeAndWaitForAck);
-    cluster.runFor(Duration.ofSeconds(10));
+  void bystandersOfARestartRarelyReadItsLeases() {
+    startNodes(18);
     cluster.getNodes().forEach(SimulatedNode::kill);
-    List<IncarnationId> otherLogs =
-        cluster.getFleet().getBucket().listKeys(Segment.PREFIX).stream()
-            .flatMap(key -> Segment.parseIncarnation(key).stream())
-            .filter(other -> !other.equals(log))
-            .toList();
-
     cluster.getNodes().forEach(SimulatedNode::start);
-    cluster.runFor(Duration.ofSeconds(4));
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.getNodes().forEach(node -> node.getTraffic().resetCounts());
 
-    assertThat(otherLogs).isNotEmpty();
-    assertThat(owner.getCore())
-        .extracting("cluster.roles.recovery.indexer.logs", InstanceOfAssertFactories.MAP)
-        .containsKey(log)
-        .doesNotContainKeys(otherLogs.toArray());
+    cluster.runFor(Duration.ofSeconds(7));
+
+    assertThat(cluster.getEventCount("log_closed")).isEqualTo(18);
+    assertThat(owner.getTraffic().getBucketRequestCounts().get("GET leases")).isLessThan(18);
   }
 
   @Test

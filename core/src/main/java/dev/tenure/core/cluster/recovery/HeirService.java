@@ -79,9 +79,10 @@ public final class HeirService {
   /**
    * Does this node's part in the succession of {@code closed}.
    *
+   * @param pollNanos the interval between reads of an heir's lease
    * @return the heirs that have not finished, and whose log is not known to be closed
    */
-  List<IncarnationId> advanceSuccession(Lease closed) {
+  List<IncarnationId> advanceSuccession(Lease closed, long pollNanos) {
     List<IncarnationId> heirs = closed.getSuccession().listUnfinishedHeirs();
     IncarnationId local = servingIncarnation;
     if (local != null && heirs.contains(local)) {
@@ -101,8 +102,10 @@ public final class HeirService {
     openHeirs.stream()
         .filter(heir -> !context.leases().isKnownRevoked(heir))
         .findFirst()
-        .ifPresent(this::pollLease);
-    openHeirs.stream().filter(context.leases()::isKnownRevoked).forEach(this::pollLease);
+        .ifPresent(heir -> pollLease(heir, closed, pollNanos));
+    openHeirs.stream()
+        .filter(context.leases()::isKnownRevoked)
+        .forEach(heir -> pollLease(heir, closed, pollNanos));
     return openHeirs;
   }
 
@@ -111,7 +114,11 @@ public final class HeirService {
     return known != null && known.getLease().isClosed();
   }
 
-  private void pollLease(IncarnationId heir) {
-    context.leases().readIfOlderThan(heir, cluster.config().getRenewalIntervalNanos());
+  /** An heir was active at the close, and the close of its own log is announced. */
+  private void pollLease(IncarnationId heir, Lease closed, long pollNanos) {
+    Observation known = context.leases().find(closed.incarnation());
+    if (known == null || cluster.getNowNanos() - known.revocationSeenNanos() >= pollNanos) {
+      context.leases().readIfOlderThan(heir, pollNanos);
+    }
   }
 }

@@ -80,14 +80,6 @@ public record RecoveryContext(
             .formatted(Segment.getPrefix(closed.incarnation()), closed.getClosure().endOffset());
   }
 
-  /** Returns the processes that the lease names, and the later ones on their disks. */
-  List<Peer> listEnsembleProcesses(Lease lease) {
-    return lease.ensemble().stream()
-        .flatMap(copy -> Stream.of(copy.peer(), membership.findCurrentProcess(copy.peer())))
-        .distinct()
-        .toList();
-  }
-
   /**
    * Announces a version after ACTIVE that this node has written. The ensemble hears first, and the
    * other members after the deferred seal requests, on the connections that forwarding keeps open.
@@ -95,7 +87,11 @@ public record RecoveryContext(
    */
   void announceLease(StoredLease stored) {
     Lease lease = stored.lease();
-    List<Peer> ensemble = listEnsembleProcesses(lease);
+    List<Peer> ensemble =
+        lease.ensemble().stream()
+            .flatMap(copy -> Stream.of(copy.peer(), membership.findCurrentProcess(copy.peer())))
+            .distinct()
+            .toList();
     leases.announce(stored, ensemble);
     if (lease.state() != Lease.State.DRAINED) {
       List<Peer> others =

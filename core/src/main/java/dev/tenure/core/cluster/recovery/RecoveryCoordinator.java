@@ -192,13 +192,8 @@ public final class RecoveryCoordinator {
     }
     // After the logs have trimmed their copies, because an index retains entries too.
     context.copies().evictEntries();
-    indexer.indexCopies(context.copies().getCopies().stream().filter(this::needsIndex).toList());
+    indexer.indexCopies(hasFollowers() ? listForeignCopies() : context.copies().getCopies());
     getRunningRecoveries().forEach(LogRecovery::tick);
-  }
-
-  private boolean needsIndex(LogCopy copy) {
-    IncarnationId log = copy.getIncarnation();
-    return log.equals(localIncarnation) ? !hasFollowers() : track(log).needsIndex();
   }
 
   /** Whether other disks index this node's log, also for its own restart. */

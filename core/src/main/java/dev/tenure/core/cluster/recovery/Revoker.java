@@ -61,10 +61,6 @@ final class Revoker {
     return watch == null || context.detector().isLost(watch, 1);
   }
 
-  boolean hasOwnerReplied() {
-    return watch != null && watch.hasReplied();
-  }
-
   void handleResignation() {
     hasOwnerResigned = true;
     resignationNanos = cluster.getNowNanos();
@@ -84,15 +80,6 @@ final class Revoker {
       cancelRevocation();
     } else if (revocation == null) {
       revoke(observation.stored(), cause.get());
-    }
-  }
-
-  /** An owner that has resigned may win the revocation, and be unable to reach its followers. */
-  void handleRevoked(StoredLease revoked) {
-    close();
-    Lease lease = revoked.lease();
-    if (hasOwnerResigned && lease.writerId().equals(owner.processId())) {
-      context.leases().announce(revoked, context.listEnsembleProcesses(lease));
     }
   }
 

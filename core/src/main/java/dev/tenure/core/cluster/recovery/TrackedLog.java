@@ -155,22 +155,6 @@ final class TrackedLog {
                         && known.getLease().dependsOn(copy.getCopyId())));
   }
 
-  /**
-   * Whether this node is likely to serve tails of the log. After a restart, the process on the
-   * owner's disk does that, and the start has no CPU time to spare for the other copies.
-   */
-  boolean needsIndex() {
-    Observation known = context.leases().find(incarnation);
-    if (known == null) {
-      return !context.startupWindow().isOpen();
-    }
-    Peer owner = known.getLease().owner();
-    Peer current = context.membership().findCurrentProcess(owner);
-    return current.equals(owner) && !current.equals(cluster.localPeer())
-        ? !context.startupWindow().isOpen() || (revoker != null && revoker.hasOwnerReplied())
-        : current.equals(cluster.localPeer());
-  }
-
   void close() {
     if (revoker != null) {
       revoker.cancelRevocation();
@@ -182,14 +166,25 @@ final class TrackedLog {
   void pollLease(boolean leaving) {
     Observation known = context.leases().find(incarnation);
     long intervalNanos = cluster.config().getRevocationNanos() / 3;
-    if (!waiters.isEmpty() || (leaving && needsDisk())) {
+    boolean isClosed = known != null && known.getLease().isClosed();
+    // A recoverer that reports its progress also announces the close.
+    if ((!waiters.isEmpty() && !election.isRecoveryReported()) || (leaving && needsDisk())) {
       // A recovery that waits for a disk may take minutes.
       long waitedNanos = known == null ? 0 : cluster.getNowNanos() - known.firstSeenNanos();
       intervalNanos = Math.min(intervalNanos / 3, Math.max(URGENT_POLL_NANOS, waitedNanos / 4));
+    } else if (isClosed) {
+      intervalNanos = getClosedPollNanos();
     } else if (revoker == null || revoker.isOwnerLost()) {
       intervalNanos = cluster.config().getRenewalIntervalNanos();
     }
     context.leases().readIfOlderThan(incarnation, intervalNanos);
+  }
+
+  /** After a restart of all nodes, each tracks all logs. Notices tell it what its lookups need. */
+  private long getClosedPollNanos() {
+    return hasCopy() || drain != null
+        ? cluster.config().getRenewalIntervalNanos()
+        : cluster.config().getRevocationNanos() / 2;
   }
 
   void advance() {
@@ -202,7 +197,7 @@ final class TrackedLog {
       return;
     }
     if (revoker != null) {
-      revoker.handleRevoked(known.stored());
+      revoker.close();
       revoker = null;
     }
     if (known.getLease().isClosed()) {
@@ -300,7 +295,8 @@ final class TrackedLog {
     List<Consumer<Cluster.Resolution>> callbacks = List.copyOf(waiters);
     waiters.clear();
     callbacks.forEach(waiter -> waiter.accept(describeClosure(known)));
-    List<IncarnationId> openHeirs = drained ? List.of() : heirs.advanceSuccession(lease);
+    List<IncarnationId> openHeirs =
+        drained ? List.of() : heirs.advanceSuccession(lease, getClosedPollNanos());
     if (drained && drain != null && !drain.isLeaseWritten()) {
       cancelDrain();
     }

@@ -89,6 +89,12 @@ final class WorkerElection {
     lastReceived = new Report(lease.isClosed(), cluster.getNowNanos());
   }
 
+  boolean isRecoveryReported() {
+    return lastReceived != null
+        && !lastReceived.isClosed()
+        && cluster.getNowNanos() - lastReceived.timeNanos() < 2 * RECOVERY_REPORT_NANOS;
+  }
+
   boolean isOutrankedBy(Peer other, Lease lease) {
     return createRankOrder(lease).compare(other, cluster.localPeer()) > 0;
   }

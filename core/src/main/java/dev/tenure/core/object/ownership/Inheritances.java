@@ -28,9 +28,13 @@ public final class Inheritances {
   private static final int MAX_CONCURRENT_CLAIMS = 32;
 
   /**
-   * The longest time for which the drain waits, in units of {@link ActivationConfig#drainDelay}.
+   * The longest time for which the drain waits, and with it the alarms in the other objects' tails,
+   * in units of {@link ActivationConfig#drainDelay}.
    */
-  private static final int MAX_DELAY_COUNT = 60;
+  private static final int MAX_DELAY_COUNT = 8;
+
+  /** The same, while lookups wait without an interruption. */
+  private static final int MAX_BACKLOG_DELAY_COUNT = 60;
 
   private final class Inheritance {
     final long startNanos = host.scheduler().getMonotonicNanos();
@@ -84,12 +88,14 @@ public final class Inheritances {
     Inheritance inheritance = getInheritance(log);
     long nowNanos = host.scheduler().getMonotonicNanos();
     long delayNanos = host.config().drainDelay().toNanos();
-    if (hasBacklog.test(log)) {
+    boolean isBacklogged = hasBacklog.test(log);
+    if (isBacklogged) {
       inheritance.lastRequestNanos = nowNanos;
     }
     if (isAccepting.getAsBoolean()
         && nowNanos - inheritance.lastRequestNanos < delayNanos
-        && nowNanos - inheritance.startNanos < MAX_DELAY_COUNT * delayNanos) {
+        && nowNanos - inheritance.startNanos
+            < (isBacklogged ? MAX_BACKLOG_DELAY_COUNT : MAX_DELAY_COUNT) * delayNanos) {
       host.scheduler()
           .schedule(ClusterContext.TICK_NANOS, () -> finishInheritance(log, hasBacklog, onDone));
       return;
