@@ -31,6 +31,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Applies the salvaged records that an object has kept, as the object itself would: all that are
@@ -118,7 +119,13 @@ public final class SalvageEdit implements StateEdit {
             current.getSchemaVersion(),
             OperationBatch.split(PRINCIPAL, StateEdit.listRollback(current)));
     var written = new ArrayList<>(rollback);
-    refusal = findPurge(current).or(() -> isForced ? Optional.empty() : findGap(current));
+    refusal =
+        findPurge(current)
+            .or(
+                () ->
+                    isForced
+                        ? Optional.empty()
+                        : findGap(current).or(() -> findPartialRestore(current)));
     if (refusal.isPresent()) {
       return rollback.iterator();
     }
@@ -234,13 +241,6 @@ public final class SalvageEdit implements StateEdit {
       WriteRecord before = lost.get(index - 1);
       Position previous = before.position();
       Position next = lost.get(index).position();
-      boolean lacksRestorePiece =
-          RestoreMarks.leavesPartialRestore(before) && next.sequence() > previous.sequence() + 1;
-      if (lacksRestorePiece && isKept(state, before)) {
-        return Optional.of(
-            createRefusal(
-                before, "is a part of a restore whose next part is missing" + FORCE_ADVICE));
-      }
       if (next.epoch() != previous.epoch()
           && next.sequence()
               > Math.max(
@@ -258,6 +258,25 @@ public final class SalvageEdit implements StateEdit {
       }
     }
     return Optional.empty();
+  }
+
+  /** Reports a kept piece of a restore whose next piece the salvage lacks. */
+  private Optional<HostError> findPartialRestore(StateView state) {
+    Set<Position> positions =
+        changes.getLostWrites().records().stream()
+            .map(WriteRecord::position)
+            .collect(Collectors.toSet());
+    return records.stream()
+        .filter(record -> RestoreMarks.leavesPartialRestore(record) && isKept(state, record))
+        .filter(
+            record ->
+                !positions.contains(
+                    new Position(record.position().epoch(), record.position().sequence() + 1)))
+        .findFirst()
+        .map(
+            record ->
+                createRefusal(
+                    record, "is a part of a restore whose next part is missing" + FORCE_ADVICE));
   }
 
   private Optional<String> findConflict(

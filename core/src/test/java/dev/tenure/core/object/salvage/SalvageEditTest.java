@@ -158,8 +158,9 @@ class SalvageEditTest {
     assertThat(lost).map(changes::isHookRepeated).containsExactly(true, false, false);
   }
 
-  @Test
-  void refusesARestoreThatLacksAPiece() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void refusesARestoreThatLacksAPiece(int missingIndex) {
     var pieces = new ArrayList<WriteRecord>();
     var batch =
         new OperationBatch(RestoreMarks.PRINCIPAL, List.of(new Operation.Put("key", new byte[1])));
@@ -173,7 +174,7 @@ class SalvageEditTest {
                         piece.principal(),
                         1,
                         piece.operations())));
-    pieces.remove(1);
+    pieces.remove(missingIndex);
     var state = new ObjectState();
     var lostWrites = new LostWrites(pieces, Map.of(1L, new LostWrites.Fork(Position.START, 1, 0)));
     var edit =
