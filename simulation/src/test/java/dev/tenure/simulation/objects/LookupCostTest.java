@@ -8,6 +8,7 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.simulation.fleet.SimulatedClient;
 import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.port.BucketFaults;
 import dev.tenure.simulation.port.FrameFaults;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
@@ -126,6 +127,24 @@ class LookupCostTest {
       notes.fleet.runFor(Duration.ofMillis(2300));
       assertThat(notes.get(id, "a")).isEmpty();
     }
+  }
+
+  @Test
+  void refusesNoLookupWhileWritesFailForUnderThreeSeconds() {
+    var notes = new NoteFleet(1);
+    BucketFaults faults = notes.fleet.getNodes().getFirst().getBucketFaults();
+    notes.put(NoteFleet.getId(0), "a", "1");
+    faults.outage = BucketFaults.Outage.WRITES;
+    List<SimulatedClient> clients =
+        IntStream.rangeClosed(1, 20)
+            .mapToObj(index -> connect(notes, NoteFleet.getId(index), _ -> true))
+            .toList();
+
+    notes.fleet.runFor(Duration.ofMillis(2500));
+    faults.clear();
+    waitUntilAttached(notes, clients);
+
+    assertThat(notes.getEventCount("activation_refused_in_outage")).isZero();
   }
 
   /** Each object runs on the node of its socket, which has seen its write. */

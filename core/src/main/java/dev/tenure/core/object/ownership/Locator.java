@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.bucket.BucketClient;
-import dev.tenure.core.bucket.BucketProgress;
 import dev.tenure.core.bucket.Priority;
 import dev.tenure.core.cluster.placement.HeirPredictor;
 import dev.tenure.core.cluster.placement.Placement;
@@ -54,17 +53,8 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
 
   public static final int MAX_HOP = 8;
 
-  /** Far above the 99th percentile of a GET, so that peers are asked only if the bucket fails. */
-  private static final long SEARCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
-
-  /** The same while the bucket is congested, or while reads of other keys succeed. */
-  private static final long BUSY_SEARCH_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
-
   /** A lookup that an outage has interrupted waits for this long in all before it is refused. */
   private static final long OUTAGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  /** Longer than the interval between two renewals of a lease. */
-  private static final long LEASE_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   /** Far above the round trip in which a request that has timed out joins its lookup again. */
   private static final long REJOIN_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -86,6 +76,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
   private final ExpiringMap<ObjectId, SchemaRefusal> schemaRefusals;
 
   private final ActivationQueue queue;
+  private final LookupProgress progress;
   private int waiterCount;
 
   public Locator(Ownership<R> ownership) {
@@ -99,6 +90,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
             host.cluster().getLocalPeer().getShardCount(),
             host.config().memoryLimitBytes() / RETAINED_PREFETCH_DIVISOR,
             bucket::isCongested);
+    this.progress = new LookupProgress(host.scheduler(), bucket, queue);
     this.schemaRefusals = new ExpiringMap<>(host.scheduler(), SchemaRefusal.LIFETIME);
     this.loggedSchemaRefusals = new ExpiringMap<>(host.scheduler(), Duration.ofSeconds(10));
     this.recentAnswers = new ExpiringMap<>(host.scheduler(), Duration.ofSeconds(1));
@@ -226,22 +218,6 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
     return new Failed<>(HostError.of(code, message));
   }
 
-  private boolean isInOutage() {
-    return bucket.getReadProgress().isOutage() || bucket.getWriteProgress().isOutage();
-  }
-
-  /**
-   * Whether new lookups leave the bucket alone, since they would pile up until they exclude those
-   * of running objects. On an idle node two failing keys look like an outage, which the success of
-   * a lookup then ends.
-   */
-  private boolean isBucketUnusable() {
-    BucketProgress writes = bucket.getWriteProgress();
-    long silenceNanos = host.scheduler().getMonotonicNanos() - writes.getLastSuccessNanos();
-    return (writes.isOutage() && silenceNanos >= LEASE_SILENCE_NANOS)
-        || (bucket.getReadProgress().isOutage() && queue.hasWaitingHeadReads());
-  }
-
   private final class Waiter implements Cancellable {
     final Hints hints;
 
@@ -355,7 +331,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
         complete(answer);
         return;
       }
-      if (knownHead == null && isBucketUnusable()) {
+      if (knownHead == null && progress.isBucketUnusable()) {
         host.recordEvent("lookup_without_bucket");
         if (!ownership.getOwnerSearch().findOwner(id, this::completeOrRestart)) {
           complete(refuseInOutage());
@@ -367,7 +343,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
           new Activation<>(ownership, id, key, this, memory, ticket, this::handleActivation);
       scheduleSearch();
       activation.start(knownHead);
-      if (isInOutage()) {
+      if (progress.needsSearch(ticket)) {
         answerWithoutBucket();
       }
     }
@@ -378,7 +354,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
       start(null);
     }
 
-    /** Gives up the memory and the step of a cancelled activation. */
+    /** Gives up the memory and the lane of a cancelled activation. */
     void releaseResources() {
       memory.close();
       memory = new LoadMemory(host, id, MemoryPurpose.LOAD);
@@ -403,24 +379,13 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
       searchTimer =
           host.scheduler()
               .schedule(
-                  SEARCH_DELAY_NANOS,
+                  LookupProgress.SEARCH_DELAY_NANOS,
                   () -> {
                     scheduleSearch();
-                    if (isInOutage() || isReadStuck()) {
+                    if (progress.needsSearch(ticket)) {
                       answerWithoutBucket();
                     }
                   });
-    }
-
-    /** A queue that advances is no failure, and each lookup in it would call every peer. */
-    private boolean isReadStuck() {
-      long silenceNanos =
-          host.scheduler().getMonotonicNanos() - bucket.getReadProgress().getLastSuccessNanos();
-      long delayNanos = ticket.getReadDelayNanos();
-      long stalledNanos = Math.min(delayNanos, silenceNanos);
-      return bucket.isCongested()
-          ? stalledNanos >= BUSY_SEARCH_DELAY_NANOS
-          : stalledNanos >= SEARCH_DELAY_NANOS || delayNanos >= BUSY_SEARCH_DELAY_NANOS;
     }
 
     /** The activation or the release continues after its waiters have an answer. */
@@ -429,7 +394,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
           owner -> {
             if (owner.isPresent()) {
               answerWaiters(new Remote<>(owner.get(), true));
-            } else if (!waiters.isEmpty() && isStalled() && isInOutage()) {
+            } else if (!waiters.isEmpty() && isStalled() && progress.isInOutage()) {
               answerWaiters(refuseInOutage());
             }
           };
@@ -443,7 +408,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
     private void completeOrRestart(Optional<Member> owner) {
       if (owner.isPresent()) {
         complete(new Remote<>(owner.get(), true));
-      } else if (isInOutage()) {
+      } else if (progress.isInOutage()) {
         complete(refuseInOutage());
       } else {
         start(null);
@@ -468,7 +433,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
       }
       // Without the bucket, the placement target may have failed unnoticed, and could claim
       // nothing.
-      if (recent != null || hints.hopCount() > 0 || isInOutage()) {
+      if (recent != null || hints.hopCount() > 0 || progress.isInOutage()) {
         return recent;
       }
       Member heir = predictHeirFromHints();
@@ -665,7 +630,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
       // Heads are readable in an outage of writes, but a lost owner cannot be revoked.
       if (location instanceof Remote<R>(Member owner, boolean _)
           && isUnreachable(owner)
-          && ownership.getLog().isBucketFailing()) {
+          && progress.isInOutage()) {
         complete(refuseInOutage());
         return;
       }
