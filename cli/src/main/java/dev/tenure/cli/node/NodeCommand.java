@@ -6,6 +6,7 @@ import dev.tenure.node.config.NodeConfig;
 import dev.tenure.node.config.NodeOptions;
 import dev.tenure.node.config.OptionSources;
 import dev.tenure.node.heap.HeapSizer;
+import dev.tenure.node.loop.CompilerPriority;
 import dev.tenure.node.transport.AddressSpaceHolder;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -49,8 +50,10 @@ public final class NodeCommand implements Callable<Integer> {
       Thread.ofPlatform().daemon().start(AddressSpaceHolder::start);
     }
     HeapSizer.start();
-    // A real recovery runs the same code, and needs the CPU.
-    if (!node.isRecoveringUnderLoad()) {
+    if (node.isRecoveringUnderLoad()) {
+      // The recovery needs the CPU, and runs the code that the warm-up would.
+      CompilerPriority.startLowering();
+    } else {
       WarmUp.startIfAffordable();
     }
     // Without the halt, the exit code after a signal would not tell a clean shutdown.

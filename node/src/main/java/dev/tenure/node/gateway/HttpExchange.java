@@ -201,6 +201,14 @@ final class HttpExchange {
     var upgrade = new WebSocketUpgrade(connection, request, objectRequest);
     if (!upgrade.isFramed()) {
       checkRouters();
+    } else if (context.admission.isHolding()
+        && AbandonedHandshakeFilter.isAbandoned(connection.channel)) {
+      // The libraries give up a second socket after 1 s, so a backlog consists mostly of those.
+      context.events.recordEvent("socket_abandoned_at_start");
+      body.release();
+      headMemory.release();
+      connection.close();
+      return;
     }
     SocketAdmission.Decision decision =
         context.admission.decideSocket(

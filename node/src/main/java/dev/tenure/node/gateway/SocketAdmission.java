@@ -89,10 +89,10 @@ final class SocketAdmission {
     boolean mayWait = isFramed && !isMove && isHolding();
     if (isFramed && !isServing && !mayWait) {
       return Decision.REFUSE;
-    } else if (isMove || (hints != null && hints.containsObject(objectId))) {
+    } else if (isMove
+        || (hints != null && hints.containsObject(objectId))
+        || ((admitsOtherObjects || !mayWait) && slowStart.tryAdmitSocket())) {
       return mayWait ? Decision.HOLD : Decision.ADMIT;
-    } else if ((admitsOtherObjects || !mayWait) && slowStart.tryAdmitSocket()) {
-      return Decision.ADMIT;
     }
     return mayWait ? Decision.DELAY : Decision.REFUSE;
   }

@@ -48,7 +48,7 @@ public enum ThreadClass {
   public Thread createThread(String name, Runnable task) {
     Runnable classifiedTask =
         () -> {
-          applyToCurrentThread();
+          applyToThread(0);
           task.run();
         };
     var thread = new FastThreadLocalThread(classifiedTask, name);
@@ -56,7 +56,8 @@ public enum ThreadClass {
     return thread;
   }
 
-  private void applyToCurrentThread() {
+  /** {@code threadId} is the kernel's, or 0 for the current thread. */
+  void applyToThread(long threadId) {
     Syscalls syscalls = Syscalls.INSTANCE;
     if (syscalls == null) {
       return;
@@ -71,7 +72,10 @@ public enum ThreadClass {
       attributes.set(JAVA_INT, 16, processNice + niceIncrement);
       attributes.set(JAVA_LONG, 24, sliceNanos);
       long result =
-          (long) syscalls.syscall().invokeExact(syscalls.setAttributesNumber(), 0L, attributes, 0L);
+          (long)
+              syscalls
+                  .syscall()
+                  .invokeExact(syscalls.setAttributesNumber(), threadId, attributes, 0L);
       if (result != 0) {
         LoggerFactory.getLogger(ThreadClass.class).debug("sched_setattr was refused for {}", this);
       }

@@ -70,7 +70,7 @@ final class SocketAdmissionTest {
     assertThat(admission.updateFleetSize(new FleetSize(60, 39))).isTrue();
     assertThat(decideSocket(OTHER_ID)).isEqualTo(Decision.DELAY);
     assertThat(admission.updateFleetSize(new FleetSize(60, 40))).isFalse();
-    assertThat(decideSocket(OTHER_ID)).isEqualTo(Decision.ADMIT);
+    assertThat(decideSocket(OTHER_ID)).isEqualTo(Decision.HOLD);
   }
 
   @Test
@@ -82,7 +82,7 @@ final class SocketAdmissionTest {
     assertThat(admission.updateFleetSize(new FleetSize(60, 1))).isFalse();
     assertThat(OWN_IDS).map(this::decideSocket).containsOnly(Decision.HOLD);
     assertThat(Stream.generate(() -> decideSocket(OTHER_ID)).limit(100))
-        .containsOnly(Decision.ADMIT);
+        .containsOnly(Decision.HOLD);
     assertThat(decideSocket(OTHER_ID)).isEqualTo(Decision.DELAY);
   }
 

@@ -9,7 +9,9 @@ import dev.tenure.harness.cluster.Polling;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.ServerFrame;
+import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -51,6 +53,10 @@ final class StartingNodeTest {
           "both starts have logged their phases",
           TIMEOUT,
           () -> node.readLog().lines().filter(line -> line.contains("journalMillis")).count() == 2);
+      Polling.waitUntil(
+          "the optimizing compiler has a lower priority",
+          TIMEOUT,
+          () -> readNiceValue(node, "C2 Compiler") > readNiceValue(node, "java"));
     }
   }
 
@@ -94,6 +100,23 @@ final class StartingNodeTest {
         .getEmulator()
         .setFaults("{\"outage\": \"writes\", \"nodes\": [\"%s\"]}".formatted(node.getName()));
     node.start();
+  }
+
+  /** Returns the highest of the threads whose names start with {@code prefix}. */
+  private static int readNiceValue(LocalNode node, String prefix) {
+    int highestValue = Integer.MIN_VALUE;
+    for (File task : new File("/proc/" + node.getPid() + "/task").listFiles()) {
+      try {
+        String stat = Files.readString(task.toPath().resolve("stat"));
+        if (stat.contains("(" + prefix)) {
+          String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
+          highestValue = Math.max(highestValue, Integer.parseInt(fields[16]));
+        }
+      } catch (IOException _) {
+        // The thread has ended.
+      }
+    }
+    return highestValue;
   }
 
   /** Returns the status, or 0 if the port is closed. */
