@@ -81,6 +81,7 @@ final class StartingNodeTest {
     return LocalCluster.start(
         new ClusterOptions(directory)
             .setNodeCount(nodeCount)
+            .addNodeJavaOptions("-XX:TieredStopAtLevel=4")
             .setApplicationJar(EchoApplication.writeJar(directory)));
   }
 
