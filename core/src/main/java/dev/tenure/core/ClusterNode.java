@@ -109,11 +109,11 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
       PlacementConfig placement,
       Map<String, Integer> schemaVersions) {
     this.shards = shards;
-    this.balancer = new LoadBalancer(context, this::getMembers, placement, schemaVersions);
     this.context = context;
     this.leases = new LeaseDirectory(context);
     this.detector = new FailureDetector(context, network);
     this.membership = new Membership(context, leases, this::handleMembersChanged);
+    this.balancer = new LoadBalancer(context, membership, placement, schemaVersions);
     this.revokedLogs = new RevokedLogSearch(context.scheduler(), membership, leases, this);
     leases.addStateListener(this::handleLeaseState);
   }

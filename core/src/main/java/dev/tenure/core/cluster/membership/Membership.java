@@ -26,6 +26,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,6 +113,18 @@ public final class Membership {
   /** Returns the newest incarnation of each disk that is not known to be revoked, in disk order. */
   public List<Member> getActiveMembers() {
     return activeMembers;
+  }
+
+  /** Whether a log with records was revoked within {@code maxAge}, and is not drained yet. */
+  public boolean hasUndrainedLog(Duration maxAge) {
+    return listedMembers.stream()
+        .flatMap(member -> Stream.ofNullable(leases.find(member.incarnation())))
+        .anyMatch(
+            known ->
+                known.getLease().state() != Lease.State.ACTIVE
+                    && known.getLease().state() != Lease.State.DRAINED
+                    && known.getLease().uploaded().offset() > known.getLease().floor().offset()
+                    && context.getNowNanos() - known.revocationSeenNanos() < maxAge.toNanos());
   }
 
   public boolean hasActiveMember(UUID diskId) {

@@ -2,10 +2,10 @@ package dev.tenure.core.cluster.placement;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.cluster.ClusterContext;
+import dev.tenure.core.cluster.membership.Membership;
 import dev.tenure.core.cluster.placement.LoadSource.Measurement;
 import dev.tenure.core.cluster.placement.MovePlanner.Candidate;
 import dev.tenure.core.model.IncarnationId;
-import dev.tenure.core.model.Member;
 import dev.tenure.core.port.ExpiringMap;
 import dev.tenure.core.port.LoopBound;
 import java.time.Duration;
@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -24,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * probes sockets for the nodes that are filling, and starts the moves of the {@link MovePlanner}.
  *
  * <p>Invariant: nothing moves to a congested node, and congestion at either end halves the pace. A
- * cluster that is overloaded as a whole therefore stays still.
+ * cluster that is overloaded as a whole therefore stays still. No move starts while the bucket is
+ * congested or a failed node's log is not drained, because clients need the bucket's capacity then.
  *
  * <p>Thread: the log's loop, except where a method says otherwise.
  */
@@ -37,7 +37,14 @@ public final class LoadBalancer {
   private static final double CONGESTION_INTERVAL_COUNT = 10;
   private static final double MIN_SATURATED_SHARE = 0.5;
 
+  /** A recovery can wait for a disk indefinitely. */
+  private static final Duration MAX_RECOVERY_PAUSE = Duration.ofMinutes(2);
+
+  /** An object that follows its sockets ends their forwarding, so more of those moves may start. */
+  private static final int FOLLOWING_MOVE_FACTOR = 8;
+
   private final ClusterContext context;
+  private final Membership membership;
   private final PlacementConfig config;
   private final Map<String, Integer> schemaVersions;
   private final LoadReport.Deployment deployment;
@@ -64,20 +71,25 @@ public final class LoadBalancer {
   private double congestedShare;
 
   private double pace = 1;
+
+  /** Keeps the moves that a pause has held back from congesting the bucket again. */
+  private double bucketPace = 1;
+
   private boolean isLeaving;
 
   public LoadBalancer(
       ClusterContext context,
-      Supplier<List<Member>> members,
+      Membership membership,
       PlacementConfig config,
       Map<String, Integer> schemaVersions) {
     this.context = context;
+    this.membership = membership;
     this.config = config;
     this.schemaVersions = schemaVersions;
     deployment =
         new LoadReport.Deployment(
             context.config().applicationVersion(), context.scheduler().getWallMillis());
-    exchange = new LoadExchange(context, members);
+    exchange = new LoadExchange(context, membership::getActiveMembers);
     overloadDetector = new ImbalanceDetector(config);
     idlePeerDetector = new ImbalanceDetector(config);
     fillState = new FillState(config);
@@ -146,7 +158,8 @@ public final class LoadBalancer {
   boolean admitMove(ObjectId objectId, long load, boolean isForBalance) {
     double meanLoad = computeMean(localLoad, exchange.listCandidates(), LoadReport::load);
     boolean hasRoom =
-        sumLoads(lastSecondLoads) < Math.max(MIN_LOAD_PER_SECOND, meanLoad / FILL_SECONDS)
+        !isPaused()
+            && sumLoads(lastSecondLoads) < Math.max(MIN_LOAD_PER_SECOND, meanLoad / FILL_SECONDS)
             && localLoad + sumLoads(recentLoads) + load
                 <= meanLoad + Math.max(1, config.getTolerance(meanLoad) / 2);
     if (isForBalance && hasRoom) {
@@ -154,6 +167,16 @@ public final class LoadBalancer {
       lastSecondLoads.put(objectId, load);
     }
     return hasRoom || !isForBalance;
+  }
+
+  private boolean isPaused() {
+    return context.leaseBucket().isCongested() || membership.hasUndrainedLog(MAX_RECOVERY_PAUSE);
+  }
+
+  private static double adjustPace(double previousPace, boolean isCongested) {
+    return isCongested
+        ? Math.max(PACE_STEP / 2, previousPace / 2)
+        : Math.min(1, previousPace + PACE_STEP);
   }
 
   private static long sumLoads(ExpiringMap<ObjectId, Long> loads) {
@@ -226,12 +249,16 @@ public final class LoadBalancer {
     double minLoad =
         candidates.stream().mapToDouble(each -> each.report().load()).min().orElse(meanLoad);
     boolean isMoving = measurements.stream().anyMatch(Measurement::isMoving);
+    boolean isPaused = isPaused();
+    bucketPace = adjustPace(bucketPace, isPaused);
+    double allowedCount = isPaused ? 0 : bucketPace * config.maxMovesPerInterval();
     var situation =
         new MovePlanner.Situation(
             report,
             context.localPeer().zone(),
             idlePeerDetector.addSample(meanLoad - minLoad, meanLoad, nodeCount),
-            isMoving ? 0 : (int) Math.ceil(pace * config.maxMovesPerInterval()));
+            isMoving ? 0 : (int) Math.ceil(pace * allowedCount),
+            (int) Math.ceil(FOLLOWING_MOVE_FACTOR * allowedCount));
     startMoves(new MovePlanner(config, situation, candidates), measurements, local);
   }
 
@@ -258,10 +285,7 @@ public final class LoadBalancer {
     List<LoadReport> filling =
         candidates.stream().map(Candidate::report).filter(LoadReport::isFilling).toList();
     boolean isTargetCongested = filling.stream().anyMatch(LoadReport::isCongested);
-    pace =
-        report.isCongested() || isTargetCongested
-            ? Math.max(PACE_STEP / 2, pace / 2)
-            : Math.min(1, pace + PACE_STEP);
+    pace = adjustPace(pace, report.isCongested() || isTargetCongested);
     // Any peer admits a shed socket. While one is filling, the excess belongs there.
     boolean hasExcess =
         fillState.hasExcess()

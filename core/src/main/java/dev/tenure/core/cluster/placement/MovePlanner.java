@@ -31,8 +31,14 @@ public final class MovePlanner {
    *
    * @param hasIdlePeer whether a node has stayed far below the mean load
    * @param maxMoveCount bounds the moves that do not follow sockets
+   * @param maxFollowingCount bounds those that do
    */
-  record Situation(LoadReport report, String zone, boolean hasIdlePeer, int maxMoveCount) {}
+  record Situation(
+      LoadReport report,
+      String zone,
+      boolean hasIdlePeer,
+      int maxMoveCount,
+      int maxFollowingCount) {}
 
   private static final class Target {
     final Member member;
@@ -89,7 +95,10 @@ public final class MovePlanner {
 
   private void followSockets(PlacedObject object) {
     Target target = targets.get(object.sockets().betterGatewayId());
-    if (object.sockets().hasMovedOnRequest() && target != null && canHost(target, object)) {
+    if (moves.size() < local.maxFollowingCount()
+        && object.sockets().hasMovedOnRequest()
+        && target != null
+        && canHost(target, object)) {
       addMove(object, target, true);
     }
   }

@@ -101,7 +101,8 @@ class MovePlannerTest {
                 localLoad, isOverloaded, isCongested, new LoadReport.Deployment("local", 2000)),
             "zone",
             true,
-            16);
+            16,
+            128);
     var peer =
         new MovePlanner.Candidate(
             PEER,
