@@ -1,11 +1,13 @@
 package dev.tenure.node.s3;
 
+import dev.tenure.core.port.Bucket.Failure;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelProgressiveFuture;
 import io.netty.channel.ChannelProgressiveFutureListener;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.http.HttpChunkedInput;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpContent;
@@ -37,6 +39,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final int CHUNK_BYTES = 64 << 10;
   private static final int MAX_ERROR_BYTES = 64 << 10;
   private static final int MAX_HEADER_BYTES = 64 << 10;
+
+  /** Megabytes in the kernel's buffer would hide a slow upload's progress until its timeout. */
+  private static final long MAX_KERNEL_UNSENT_BYTES = 256 << 10;
 
   /** A successful response of over {@code maxResponseBytes} is returned without its body. */
   record Request(HttpRequest head, byte[] body, int maxResponseBytes, Runnable onProgress) {}
@@ -70,6 +75,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   HttpConnection(Channel channel) {
     this.channel = channel;
+    channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_KERNEL_UNSENT_BYTES);
     var config = new HttpDecoderConfig().setMaxChunkSize(CHUNK_BYTES);
     channel
         .pipeline()
@@ -194,7 +200,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   /**
    * MinIO closes a connection after refusing an upload on it, without announcing that. Reusing it
-   * would fail the read that follows every rejected write (R4), and so never resolve the write.
+   * would fail the read that follows every rejected write (R4), and so never resolve the write. A
+   * store that throttles is spared the new connection, since that write is simply repeated.
    */
   private void finish(Exchange current, HttpResponse head, boolean isTooLarge) {
     int length = isTooLarge ? 0 : current.bodyLength;
@@ -202,7 +209,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         length == current.body.length ? current.body : Arrays.copyOf(current.body, length);
     var response = new Response(head.status().code(), head.headers(), body, isTooLarge);
     HttpMethod method = current.request.head().method();
-    boolean isRefusedUpload = method.equals(HttpMethod.PUT) && !response.isSuccessful();
+    boolean isRefusedUpload =
+        method.equals(HttpMethod.PUT)
+            && !response.isSuccessful()
+            && !Failure.isThrottling(response.status());
     boolean isKeptAlive = HttpUtil.isKeepAlive(head) || method.equals(HttpMethod.CONNECT);
     exchange = null;
     idleSinceNanos = System.nanoTime();

@@ -30,6 +30,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -38,6 +40,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 
@@ -142,6 +146,52 @@ class HttpPoolTest {
     assertThat(REQUESTS).containsExactly("http://store.localhost:9000/key " + PROXY_AUTHORIZATION);
   }
 
+  @Test
+  void keepsTheConnectionOfAThrottledUpload() {
+    var route = createPlainRoute(plainServer.getAddress().getPort());
+    HttpPool pool = openPool(route);
+
+    Response throttled = startUpload(pool, route, "/throttled", new byte[10], () -> {}).join();
+
+    assertThat(throttled.status()).isEqualTo(503);
+    assertThat(sendBody(pool, route).headers().get("Client-Port"))
+        .isEqualTo(throttled.headers().get("Client-Port"));
+  }
+
+  /** Bytes that wait in the kernel count as sent, so their transfer would show no progress. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void reportsTheProgressOfAnUploadAsTheStoreReadsIt() throws IOException {
+    int chunkBytes = 64 << 10;
+    int chunkCount = 256;
+    try (var server = new ServerSocket(0, 1, LOOPBACK)) {
+      server.setReceiveBufferSize(chunkBytes);
+      var route = createPlainRoute(server.getLocalPort());
+      var sentChunkCount = new AtomicInteger();
+      var _ =
+          startUpload(
+              openPool(route),
+              route,
+              "/key",
+              new byte[chunkCount * chunkBytes],
+              sentChunkCount::incrementAndGet);
+
+      try (Socket client = server.accept()) {
+        for (int readChunkCount = 0; readChunkCount < chunkCount; readChunkCount++) {
+          client.getInputStream().skipNBytes(chunkBytes);
+          LockSupport.parkNanos(1_000_000);
+          assertThat(sentChunkCount.get() - readChunkCount)
+              .as("the chunks in buffers")
+              .isLessThan(16);
+        }
+      }
+    }
+  }
+
+  private static HttpRoute createPlainRoute(int port) {
+    return new HttpRoute(URI.create("http://127.0.0.1:" + port), buildProxy().build());
+  }
+
   private static ProxyConfiguration.Builder buildProxy() {
     return ProxyConfiguration.builder()
         .useEnvironmentVariableValues(false)
@@ -173,11 +223,16 @@ class HttpPoolTest {
   }
 
   private static Response sendBody(HttpPool pool, HttpRoute route) {
-    var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.PUT, "/key");
-    head.headers().set("Host", "store").set("Content-Length", BODY.length);
+    return startUpload(pool, route, "/key", BODY, () -> {}).join();
+  }
+
+  private static CompletableFuture<Response> startUpload(
+      HttpPool pool, HttpRoute route, String path, byte[] body, Runnable onProgress) {
+    var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.PUT, path);
+    head.headers().set("Host", "store").set("Content-Length", body.length);
     var result = new CompletableFuture<Response>();
-    pool.send(new Request(route.adaptRequest(head), BODY, BODY.length, () -> {}), result);
-    return result.join();
+    pool.send(new Request(route.adaptRequest(head), body, body.length, onProgress), result);
+    return result;
   }
 
   private static void echoBody(HttpExchange exchange) throws IOException {
@@ -187,7 +242,8 @@ class HttpPoolTest {
       REQUESTS.add(exchange.getRequestURI() + " " + authorization);
       int clientPort = exchange.getRemoteAddress().getPort();
       exchange.getResponseHeaders().set("Client-Port", Integer.toString(clientPort));
-      exchange.sendResponseHeaders(200, 0);
+      exchange.sendResponseHeaders(
+          exchange.getRequestURI().getPath().equals("/throttled") ? 503 : 200, 0);
       exchange.getResponseBody().write(body);
     }
   }
