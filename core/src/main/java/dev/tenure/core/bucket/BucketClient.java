@@ -39,6 +39,14 @@ public final class BucketClient {
   /** About the 95th percentile of a small request to S3. */
   private static final long READ_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
 
+  /**
+   * After this many failures in a row, a failed attempt keeps its slot for a while. A prefix that
+   * fails at once is no outage, and would otherwise get thousands of retries a second.
+   */
+  private static final int PACED_FAILURE_COUNT = 64;
+
+  private static final long FAILURE_SLOT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   /** The backoffs between this many attempts add up to about a second. */
   private static final int MAX_GET_FAILURE_COUNT = 8;
 
@@ -88,7 +96,6 @@ public final class BucketClient {
   private final Map<Priority, BucketClient> clientsByPriority;
   private final Set<Operation<?>> waitingOperations = new LinkedHashSet<>();
   private MeasuredBucket bucket;
-  private int consecutiveFailureCount;
   private long retryCount;
   private boolean hasRetriedSinceSuccess;
   private @Nullable Failure lastFailure;
@@ -237,7 +244,11 @@ public final class BucketClient {
 
   /** Like {@link #get}, but passes on only the size of a body of over {@code maxBytes}. */
   public void getBounded(
-      String key, long maxBytes, Consumer<Optional<Found>> onAnswer, LongConsumer onTooLarge) {
+      String key,
+      long expectedBytes,
+      long maxBytes,
+      Consumer<Optional<Found>> onAnswer,
+      LongConsumer onTooLarge) {
     Attempt<Runnable> attempt =
         (target, listener) ->
             target.getBounded(
@@ -253,7 +264,7 @@ public final class BucketClient {
                     case Failure failure -> listener.fail(failure);
                   }
                 });
-    run(Request.createWithoutBody(key, READ_HEDGE_NANOS), attempt, Runnable::run);
+    run(new Request(key, false, expectedBytes, READ_HEDGE_NANOS), attempt, Runnable::run);
   }
 
   /** Like {@link #get}, for a body of which only one copy has memory. */
@@ -339,12 +350,12 @@ public final class BucketClient {
 
   /** Returns the number of attempts that failed since the last one that was answered. */
   public int getConsecutiveFailureCount() {
-    return consecutiveFailureCount;
+    return bucket.queue().consecutiveFailureCount;
   }
 
   /** Whether this client's latest attempt has failed, or the node has an outage. */
   public boolean hasFailures() {
-    return consecutiveFailureCount > 0
+    return bucket.queue().consecutiveFailureCount > 0
         || getReadProgress().isOutage()
         || getWriteProgress().isOutage();
   }
@@ -484,7 +495,7 @@ public final class BucketClient {
 
       @Override
       public void succeed(T result) {
-        consecutiveFailureCount = 0;
+        ticket.queue.consecutiveFailureCount = 0;
         hasRetriedSinceSuccess = false;
         limiter.release(ticket);
         if (!done) {
@@ -495,14 +506,15 @@ public final class BucketClient {
 
       @Override
       public void fail(Failure failure) {
-        consecutiveFailureCount++;
+        ticket.queue.consecutiveFailureCount++;
         lastFailure = failure;
         // The repeats for a key that always fails say nothing about the store's load.
         if (++failureCount == 1 && (failure.isThrottled() || failure.status() == 0)) {
           limiter.recordThrottled();
         }
         long nowNanos = scheduler.getMonotonicNanos();
-        if (consecutiveFailureCount >= 3 && nowNanos - lastLogNanos >= LOG_INTERVAL_NANOS) {
+        if (ticket.queue.consecutiveFailureCount >= 3
+            && nowNanos - lastLogNanos >= LOG_INTERVAL_NANOS) {
           lastLogNanos = nowNanos;
           LOGGER.warn(
               "bucket requests fail and are retried: key={}, status={}, reason={}",
@@ -520,7 +532,13 @@ public final class BucketClient {
       @Override
       public void retry() {
         inFlightCount--;
-        limiter.release(ticket);
+        if (ticket.queue.consecutiveFailureCount >= PACED_FAILURE_COUNT
+            && ticket.queue.priority != Priority.RESERVED
+            && !limiter.getProgress(request.isWrite()).isOutage()) {
+          scheduler.schedule(FAILURE_SLOT_NANOS, () -> limiter.release(ticket));
+        } else {
+          limiter.release(ticket);
+        }
         // A hedged operation does not wait for its other attempt, which may hang until its timeout.
         if (!done) {
           hasRetriedSinceSuccess = true;

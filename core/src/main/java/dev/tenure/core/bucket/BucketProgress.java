@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public final class BucketProgress {
   private static final long OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** One operation does not fail this often between a node's periodic requests. */
+  private static final int MAX_KEY_FAILURE_COUNT = 64;
+
   private volatile boolean isOutage;
   private volatile long lastSuccessNanos;
 
@@ -20,6 +23,7 @@ public final class BucketProgress {
   private @Nullable String failedKey;
 
   private long failingSinceNanos;
+  private int failureCount;
   private boolean isFailureGeneral;
 
   BucketProgress(long nowNanos) {
@@ -38,6 +42,7 @@ public final class BucketProgress {
   synchronized void recordSuccess(long nowNanos) {
     lastSuccessNanos = nowNanos;
     failedKey = null;
+    failureCount = 0;
     isFailureGeneral = false;
     isOutage = false;
   }
@@ -49,7 +54,8 @@ public final class BucketProgress {
       failedKey = key;
       failingSinceNanos = startNanos - lastSuccessNanos > 0 ? startNanos : lastSuccessNanos;
     }
-    isFailureGeneral |= isConclusive || !failedKey.equals(key);
+    isFailureGeneral |=
+        isConclusive || ++failureCount > MAX_KEY_FAILURE_COUNT || !failedKey.equals(key);
     isOutage = isFailureGeneral && nowNanos - failingSinceNanos >= OUTAGE_NANOS;
   }
 }

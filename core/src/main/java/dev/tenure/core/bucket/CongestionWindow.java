@@ -16,20 +16,31 @@ final class CongestionWindow {
   /** A window that has delayed no request for this long says nothing about the store. */
   private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Without congestion for this long, the store counts as idle. */
+  private static final long BURST_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private static final int ROUND_INCREMENT = 2;
   private static final int MAX_GROWTH_COST = 16;
   private static final int MAX_SIZE = 1 << 16;
 
   /**
    * @param slowStartGain the growth for each unit of cost that is answered without a delay
+   * @param burstCount how many requests of any cost may run while the store is idle, such as the
+   *     parts of one large state
    * @param minRate the cost a second that a delay alone cannot take away. It carries the work of a
    *     store that has just become slower, until the base latency has adapted.
    */
   record Settings(
-      long targetDelayNanos, int minSize, int initialSize, int slowStartGain, int minRate) {}
+      long targetDelayNanos,
+      int minSize,
+      int initialSize,
+      int slowStartGain,
+      int minRate,
+      int burstCount) {}
 
   private final Settings settings;
   private double size;
+  private int requestCount;
   private int usedSize;
   private int peakUsedSize;
   private long lastFullNanos;
@@ -41,7 +52,7 @@ final class CongestionWindow {
     this.size = settings.initialSize();
     this.lastFullNanos = nowNanos - IDLE_NANOS;
     this.lastChangeNanos = nowNanos;
-    this.lastCongestionNanos = nowNanos - SLOW_START_DELAY_NANOS;
+    this.lastCongestionNanos = nowNanos - BURST_DELAY_NANOS;
   }
 
   /** The last request may exceed the window, so that one of any size can start. */
@@ -49,14 +60,17 @@ final class CongestionWindow {
     if (usedSize < size && nowNanos - lastFullNanos >= IDLE_NANOS && isInSlowStart(nowNanos)) {
       size = settings.initialSize();
     }
-    return usedSize < size;
+    return usedSize < size
+        || (requestCount < settings.burstCount()
+            && nowNanos - lastCongestionNanos >= BURST_DELAY_NANOS);
   }
 
   boolean isEmpty() {
-    return usedSize == 0;
+    return requestCount == 0;
   }
 
   void addCost(int cost, long nowNanos) {
+    requestCount++;
     usedSize += cost;
     peakUsedSize = Math.max(peakUsedSize, usedSize);
     if (usedSize >= size) {
@@ -65,6 +79,7 @@ final class CongestionWindow {
   }
 
   void removeCost(int cost) {
+    requestCount--;
     usedSize -= cost;
   }
 

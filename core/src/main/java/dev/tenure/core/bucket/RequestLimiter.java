@@ -28,9 +28,9 @@ public final class RequestLimiter {
   private static final int MAX_BODY_COST = 1 << 12;
 
   private static final CongestionWindow.Settings FOREGROUND_SETTINGS =
-      new CongestionWindow.Settings(TimeUnit.MILLISECONDS.toNanos(150), 16, 128, 3, 80);
+      new CongestionWindow.Settings(TimeUnit.MILLISECONDS.toNanos(150), 16, 128, 3, 80, 32);
   private static final CongestionWindow.Settings BACKGROUND_SETTINGS =
-      new CongestionWindow.Settings(TimeUnit.MILLISECONDS.toNanos(40), 1, 32, 1, 10);
+      new CongestionWindow.Settings(TimeUnit.MILLISECONDS.toNanos(40), 1, 32, 1, 10, 4);
 
   /** After this many urgent requests in a row, another foreground request is next. */
   private static final int MAX_URGENT_RUN_LENGTH = 7;
@@ -242,9 +242,12 @@ public final class RequestLimiter {
   }
 
   private int getRank(RequestQueue queue) {
-    boolean isDemoted =
-        queue.priority == Priority.URGENT && urgentRunLength >= MAX_URGENT_RUN_LENGTH;
-    return 2 * queue.priority.ordinal() + (isDemoted ? 3 : 0);
+    return switch (queue.priority) {
+      case RESERVED -> 0;
+      case URGENT -> urgentRunLength < MAX_URGENT_RUN_LENGTH ? 1 : 3;
+      case FOREGROUND -> 2;
+      case BACKGROUND -> 4;
+    };
   }
 
   private @Nullable Ticket findStartableTicket(RequestQueue queue, long nowNanos) {

@@ -39,6 +39,9 @@ final class RequestQueue {
   final SequencedSet<Ticket> writes = new LinkedHashSet<>();
   int inFlightCount;
 
+  /** The attempts that have failed since the last success. Only its loop uses it. */
+  int consecutiveFailureCount;
+
   /** The limiter's number of its latest start. Of equal queues, the lowest is next. */
   long lastStartNumber;
 

@@ -88,6 +88,10 @@ public interface Bucket {
       implements GetResult, PutResult, ListResult, DeleteResult {
     /** Whether the store has refused the request for its load. */
     public boolean isThrottled() {
+      return isThrottling(status);
+    }
+
+    public static boolean isThrottling(int status) {
       return status == 503 || status == 429;
     }
 

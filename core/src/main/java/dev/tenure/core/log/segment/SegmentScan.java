@@ -82,6 +82,7 @@ public final class SegmentScan implements Cancellable {
   private LogPoint next;
   private long slotLimitBytes;
   private boolean done;
+  private int lastBodyBytes;
   private boolean isPaused;
 
   /**
@@ -179,12 +180,14 @@ public final class SegmentScan implements Cancellable {
     readsBySlot.put(slot, read);
     bucket.getBounded(
         Segment.getKey(incarnation, slot),
+        lastBodyBytes,
         maxBytes,
         found -> handleBody(slot, read, found),
         size -> handleTooLarge(slot, size));
   }
 
   private void handleBody(long slot, SlotRead read, Optional<Found> found) {
+    found.ifPresent(stored -> lastBodyBytes = stored.body().length);
     long size = found.map(stored -> Segment.getMaxDecodedSize(stored.body())).orElse(0L);
     if (size > read.byteCount && slot > next.slot()) {
       handleTooLarge(slot, size);

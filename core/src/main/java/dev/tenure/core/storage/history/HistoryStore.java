@@ -142,6 +142,7 @@ public final class HistoryStore {
                 () -> onDecoded.accept(new Success<>(ifAbsent)));
     bucket.getBounded(
         key,
+        0,
         HeadMemory.getUnreservedBytes(memory.getBudget()),
         found -> decode.accept(found, callback),
         size ->

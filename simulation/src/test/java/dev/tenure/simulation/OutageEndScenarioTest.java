@@ -1,0 +1,57 @@
+package dev.tenure.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.simulation.overload.OverloadModel;
+import dev.tenure.simulation.overload.OverloadRun;
+import dev.tenure.simulation.overload.OverloadRun.Scenario;
+import dev.tenure.simulation.overload.PhaseResult;
+import dev.tenure.simulation.port.BucketUsage.Count;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** What a fleet sends to a bucket with a capacity, in and after an outage that costs it a node. */
+class OutageEndScenarioTest {
+  private static PhaseResult steadyState;
+  private static PhaseResult outage;
+  private static PhaseResult recovery;
+
+  @BeforeAll
+  static void runOutage() {
+    List<PhaseResult> results =
+        new OverloadRun(new OverloadModel(4, 667, 1), 1)
+            .run(Scenario.OUTAGE, Duration.ofSeconds(60), Duration.ofSeconds(40));
+    steadyState = results.get(0);
+    outage = results.get(1);
+    recovery = results.get(2);
+  }
+
+  @Test
+  void sendsNoMoreInTheOutageThanInSteadyState() {
+    Count steady = steadyState.sumUsage("");
+    Count failed = outage.sumUsage("");
+
+    // The outage lasts twice as long.
+    assertThat(failed.requestCount() - outage.sumUsage("probe").requestCount())
+        .isLessThan(2 * steady.requestCount());
+    assertThat(failed.byteCount()).isLessThan(steady.byteCount());
+  }
+
+  @Test
+  void shipsTheBacklogWithoutOverflowingTheQueueOfTheStore() {
+    long backlogBytes = outage.intervals().getLast().backlogBytes();
+
+    assertThat(recovery.intervals().get(3).backlogBytes()).isLessThan(backlogBytes / 10);
+    assertThat(recovery.getEventCount("simulated_queue_timeout")).isLessThan(50);
+  }
+
+  @Test
+  void keepsInheritedTailsOutOfTheHeads() {
+    Count heads = recovery.sumUsage("PUT heads");
+
+    assertThat(recovery.getEventCount("trailing_claim")).isGreaterThan(500);
+    assertThat(heads.byteCount() / heads.requestCount()).isLessThan(10_000);
+  }
+}
