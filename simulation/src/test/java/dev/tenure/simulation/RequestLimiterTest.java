@@ -137,6 +137,23 @@ class RequestLimiterTest {
     assertThat(backgroundCounts).allMatch(count -> count.get() > 30 && count.get() < 700);
   }
 
+  @Test
+  void expeditedBackgroundWorkToleratesABusyNetwork() {
+    var node = new Node();
+    measureTime(node.startReads(Priority.FOREGROUND, 100, 0), 100);
+    node.faults.addedOneWayNanos = Duration.ofMillis(50).toNanos();
+    AtomicInteger answerCount = node.startReads(Priority.BACKGROUND, 20_000, 0);
+    runFor(Duration.ofSeconds(5));
+    int yieldingCount = answerCount.getAndSet(0);
+
+    for (int second = 0; second < 5; second++) {
+      node.client.expediteBackground();
+      runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(answerCount.get()).isGreaterThan(Math.max(1000, 3 * yieldingCount));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 150})
   void doesNotThrottleAnIdleOrDistantStore(int oneWayMillis) {

@@ -99,7 +99,6 @@ public final class BucketClient {
   private long retryCount;
   private boolean hasRetriedSinceSuccess;
   private @Nullable Failure lastFailure;
-  private long lastLogNanos;
 
   /** Creates a client with a limiter of its own, for work outside a node's core. */
   public BucketClient(
@@ -130,7 +129,6 @@ public final class BucketClient {
     this.urgency = urgency;
     this.clientsByPriority = clientsByPriority;
     clientsByPriority.putIfAbsent(bucket.queue().priority, this);
-    this.lastLogNanos = scheduler.getMonotonicNanos() - LOG_INTERVAL_NANOS;
   }
 
   /** Creates the clients of one loop that share a node's limiter. */
@@ -228,9 +226,12 @@ public final class BucketClient {
     return limiter.getBaseNanos(true);
   }
 
-  /** While writes are about to wait for the node's background work, that work does not yield. */
-  public void setBackgroundOverdue(boolean isOverdue) {
-    limiter.setBackgroundOverdue(isOverdue);
+  /**
+   * For the next 2 s, the node's background work yields only to its own foreground work. A delay
+   * may also come from a busy network, and some work must not wait for its end.
+   */
+  public void expediteBackground() {
+    limiter.expediteBackground(scheduler.getMonotonicNanos());
   }
 
   public Cancellable get(String key, Consumer<Optional<Found>> callback) {
@@ -514,8 +515,8 @@ public final class BucketClient {
         }
         long nowNanos = scheduler.getMonotonicNanos();
         if (ticket.queue.consecutiveFailureCount >= 3
-            && nowNanos - lastLogNanos >= LOG_INTERVAL_NANOS) {
-          lastLogNanos = nowNanos;
+            && nowNanos - ticket.queue.nextLogNanos >= 0) {
+          ticket.queue.nextLogNanos = nowNanos + LOG_INTERVAL_NANOS;
           LOGGER.warn(
               "bucket requests fail and are retried: key={}, status={}, reason={}",
               request.key(),

@@ -38,7 +38,7 @@ final class CongestionWindow {
       int minRate,
       int burstCount) {}
 
-  private final Settings settings;
+  private Settings settings;
   private double size;
   private int requestCount;
   private int usedSize;
@@ -63,6 +63,10 @@ final class CongestionWindow {
     return usedSize < size
         || (requestCount < settings.burstCount()
             && nowNanos - lastCongestionNanos >= BURST_DELAY_NANOS);
+  }
+
+  void setSettings(Settings newSettings) {
+    settings = newSettings;
   }
 
   boolean isEmpty() {

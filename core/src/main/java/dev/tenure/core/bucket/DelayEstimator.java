@@ -40,11 +40,7 @@ final class DelayEstimator {
   /**
    * @param lastStartNanos the latest start among its requests
    */
-  record Round(long delayNanos, long baseNanos, double throttledShare, long lastStartNanos) {
-    Round withDelayNanos(long otherNanos) {
-      return new Round(otherNanos, baseNanos, throttledShare, lastStartNanos);
-    }
-  }
+  record Round(long delayNanos, long baseNanos, double throttledShare, long lastStartNanos) {}
 
   private static final class BaseLatency {
     private long currentNanos = UNKNOWN;

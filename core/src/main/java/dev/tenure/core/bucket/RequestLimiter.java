@@ -30,7 +30,7 @@ public final class RequestLimiter {
   private static final CongestionWindow.Settings FOREGROUND_SETTINGS =
       new CongestionWindow.Settings(TimeUnit.MILLISECONDS.toNanos(150), 16, 128, 3, 80, 32);
   private static final CongestionWindow.Settings BACKGROUND_SETTINGS =
-      new CongestionWindow.Settings(TimeUnit.MILLISECONDS.toNanos(40), 1, 32, 1, 10, 4);
+      new CongestionWindow.Settings(TimeUnit.MILLISECONDS.toNanos(40), 1, 32, 1, 25, 4);
 
   /** After this many urgent requests in a row, another foreground request is next. */
   private static final int MAX_URGENT_RUN_LENGTH = 7;
@@ -61,8 +61,8 @@ public final class RequestLimiter {
   private long lastReadStartNanos;
   private long lastWriteStartNanos;
   private long congestedUntilNanos;
+  private long expeditedUntilNanos;
   private boolean hasOutageTimer;
-  private boolean isBackgroundOverdue;
 
   public RequestLimiter(Bucket bucket, long nowNanos) {
     bytesPerCost = bucket.getRequestEquivalentBytes();
@@ -74,6 +74,7 @@ public final class RequestLimiter {
     lastReadStartNanos = nowNanos;
     lastWriteStartNanos = nowNanos;
     congestedUntilNanos = nowNanos;
+    expeditedUntilNanos = nowNanos;
   }
 
   BucketProgress getProgress(boolean isWrite) {
@@ -92,8 +93,8 @@ public final class RequestLimiter {
     return foregroundWaitingCount > 0 || nowNanos - congestedUntilNanos < 0 || hasOutage();
   }
 
-  synchronized void setBackgroundOverdue(boolean isOverdue) {
-    isBackgroundOverdue = isOverdue;
+  synchronized void expediteBackground(long nowNanos) {
+    expeditedUntilNanos = nowNanos + ROUND_LIFETIME_NANOS;
   }
 
   /**
@@ -187,14 +188,9 @@ public final class RequestLimiter {
       return;
     }
     foreground.endRound(round, nowNanos);
-    background.endRound(
-        isBackgroundOverdue
-            ? round.withDelayNanos(
-                round.delayNanos()
-                    * BACKGROUND_SETTINGS.targetDelayNanos()
-                    / FOREGROUND_SETTINGS.targetDelayNanos())
-            : round,
-        nowNanos);
+    background.setSettings(
+        nowNanos - expeditedUntilNanos < 0 ? FOREGROUND_SETTINGS : BACKGROUND_SETTINGS);
+    background.endRound(round, nowNanos);
     boolean isCongested =
         round.delayNanos() > BACKGROUND_SETTINGS.targetDelayNanos() || round.throttledShare() > 0;
     congestedUntilNanos = nowNanos + (isCongested ? ROUND_LIFETIME_NANOS : 0);
@@ -267,7 +263,7 @@ public final class RequestLimiter {
       case BACKGROUND ->
           background.isEmpty()
               || (inFlightCount < MAX_IN_FLIGHT_COUNT
-                  && (foregroundWaitingCount == 0 || isBackgroundOverdue)
+                  && foregroundWaitingCount == 0
                   && background.hasRoom(nowNanos));
     };
   }

@@ -42,6 +42,9 @@ final class RequestQueue {
   /** The attempts that have failed since the last success. Only its loop uses it. */
   int consecutiveFailureCount;
 
+  /** Its next warning is logged no earlier. Only its loop uses it. */
+  long nextLogNanos;
+
   /** The limiter's number of its latest start. Of equal queues, the lowest is next. */
   long lastStartNumber;
 
@@ -54,6 +57,7 @@ final class RequestQueue {
     this.maxConcurrency = maxConcurrency;
     this.ignoresOutage = ignoresOutage;
     this.nextOutageWriteNanos = loop.getMonotonicNanos();
+    this.nextLogNanos = nextOutageWriteNanos;
   }
 
   SequencedSet<Ticket> getTickets(boolean isWrite) {

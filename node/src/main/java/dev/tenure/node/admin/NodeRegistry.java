@@ -155,15 +155,17 @@ public final class NodeRegistry {
     }
 
     isCheckingRegistration = true;
-    bucket.get(
+    bucket.tryGet(
         localNode.toKey(),
+        0,
         found -> {
           if (found.isPresent()) {
             isCheckingRegistration = false;
           } else {
             bucket.get(ClusterIdentity.KEY, this::restoreRegistration);
           }
-        });
+        },
+        _ -> isCheckingRegistration = false);
   }
 
   /** Writes nothing to a prefix that no longer holds this cluster (R17). */

@@ -282,9 +282,9 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
         isLeaseSlow || isUploadStalled() || isBucketFailing,
         copies.getSpareDiskBytes() > 0,
         context.enabledFormat().isLatest());
-    context
-        .segmentBucket()
-        .setBackgroundOverdue(capacity.isNearlyFull() || phase == Phase.EMPTYING);
+    if (capacity.isNearlyFull() || phase == Phase.EMPTYING) {
+      context.cleanupBucket().expediteBackground();
+    }
     tickAppendedBytes = uploader.getAppendedBytes();
     localCopy.evictEntries(getHeapLimitBytes());
     // The floor moves by whole segments, so objects that pace themselves may still fill the log.

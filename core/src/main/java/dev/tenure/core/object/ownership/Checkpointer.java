@@ -416,6 +416,8 @@ final class Checkpointer {
    * writer has the head.
    */
   void writeClaim(TrailingClaim claim, Consumer<Boolean> callback) {
+    // Until its claims are written, a failure of this node needs two logs for each object.
+    ownership.getHost().node().backgroundBucket().expediteBackground();
     // A long tail in the head would burden each of its readers, and be uploaded again as a chunk.
     new ManifestWriter(
             ownership.getHost().backgroundStore(),
