@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.client.protocol.SessionListener;
+import dev.tenure.core.memory.MemoryBudget;
+import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.simulation.fleet.SimulatedClient;
@@ -14,6 +16,7 @@ import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.time.Duration;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -52,6 +55,38 @@ class LookupCostTest {
 
     assertThat(notes.getEventCount("object_inherited")).isEqualTo(OBJECT_COUNT);
     assertThat(countRequests(notes, "GET heads")).isEqualTo(OBJECT_COUNT);
+  }
+
+  @Test
+  void reservesMemoryInProportionToATail() {
+    var notes = new NoteFleet(3);
+    SimulatedNode lost = notes.fleet.getNodes().getFirst();
+    int objectCount = 8;
+    List<SimulatedClient> clients = openSockets(notes, objectCount, lost::equals);
+    String value = "x".repeat(200_000);
+    IntStream.range(0, objectCount).forEach(index -> notes.put(NoteFleet.getId(index), "b", value));
+    lost.kill();
+    clients.forEach(client -> client.setNodeFilter(_ -> true));
+    MemoryBudget budget =
+        notes
+            .fleet
+            .getNodes()
+            .getLast()
+            .getCore()
+            .getShard(NoteFleet.getId(0))
+            .getContext()
+            .memory()
+            .getBudget();
+    var reservedBytes = new LongSummaryStatistics();
+
+    notes.waitUntil(
+        "the objects are inherited",
+        () -> {
+          reservedBytes.accept(budget.getUsedBytes(MemoryPurpose.TAIL));
+          return notes.getEventCount("object_inherited") == objectCount;
+        });
+
+    assertThat(reservedBytes.getMax()).isBetween(1L, objectCount * (3L << 20));
   }
 
   @Test

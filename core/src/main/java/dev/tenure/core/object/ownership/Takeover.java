@@ -6,6 +6,7 @@ import dev.tenure.api.Position;
 import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.log.TailPage;
 import dev.tenure.core.memory.MemoryAccount;
+import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.model.ObjectKey;
@@ -35,11 +36,19 @@ import org.jspecify.annotations.Nullable;
  * uploaded as chunks. They become part of the history with the one CAS that follows. If the log's
  * heir has closed too, its tail follows (R22).
  *
- * <p>Invariant: a page is reserved before it is requested, unless it is the first, which is small.
- * A takeover waits for memory only while it holds none. Thread: the event loop.
+ * <p>Invariant: a page is reserved before it is requested, unless it is the first and small. A
+ * takeover waits for memory only while it holds none. Thread: the event loop.
  */
 public final class Takeover {
   private static final int MAX_WINDOW_BYTES = 16 << 20;
+
+  /** Most tails end within it. Full windows for all of them would exhaust a node's budget. */
+  private static final int INITIAL_WINDOW_BYTES = 1 << 20;
+
+  private static final int WINDOW_GROWTH_FACTOR = 4;
+
+  /** A first page may wait for minutes, so those with a window get only this share of a budget. */
+  private static final int INITIAL_WINDOW_DIVISOR = 16;
 
   /** A page is held as a peer's frame, as records and as runs. */
   private static final int COPY_COUNT = 3;
@@ -104,7 +113,14 @@ public final class Takeover {
    * has rolled it back (R18).
    */
   public void fetchTail(Consumer<HistoryResult<History>> callback) {
-    requestPage(memory.getBudget().getSmallBytes(), callback);
+    MemoryBudget budget = memory.getBudget();
+    long initialBytes = Math.min(INITIAL_WINDOW_BYTES, windowBytes);
+    boolean hasWindow =
+        initialBytes > budget.getSmallBytes()
+            && budget.getUsedBytes(MemoryPurpose.TAIL)
+                < budget.getLimitBytes() / INITIAL_WINDOW_DIVISOR
+            && reservation.tryGrowTo(COPY_COUNT * initialBytes);
+    requestPage(hasWindow ? initialBytes : budget.getSmallBytes(), callback);
   }
 
   /** Returns the highest schema version of the head and the tail. */
@@ -162,10 +178,19 @@ public final class Takeover {
     if (!page.records().isEmpty()) {
       lastPosition = new ByteReader(page.records().getLast()).readPosition();
     }
-    if (reservation.getByteCount() == 0 || heldBytes == 0) {
+    long neededBytes = heldBytes + page.nextRecordBytes();
+    long grownBytes =
+        Math.min(windowBytes, Math.max(INITIAL_WINDOW_BYTES, WINDOW_GROWTH_FACTOR * neededBytes));
+    if (neededBytes <= windowBytes && reservation.tryGrowTo(COPY_COUNT * grownBytes)) {
+      requestPage(grownBytes - heldBytes, callback);
+    } else if (reservation.getByteCount() == 0 || heldBytes == 0) {
       reserveWindow(page.nextRecordBytes(), callback);
-    } else if (heldBytes + page.nextRecordBytes() <= windowBytes) {
-      requestPage(windowBytes - heldBytes, callback);
+    } else if (neededBytes <= windowBytes) {
+      // Only the first window is partial, and its records cannot be held during the wait.
+      host.recordEvent("tail_fetch_restarted");
+      encodedRecords = new ArrayList<>();
+      lastPosition = baseHead.getTailStart();
+      reserveWindow(page.nextRecordBytes(), callback);
     } else {
       decodeRecords(
           callback, () -> uploadRuns(() -> reserveWindow(page.nextRecordBytes(), callback)));
