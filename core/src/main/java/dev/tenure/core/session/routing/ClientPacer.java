@@ -29,9 +29,15 @@ final class ClientPacer {
     this.sendFrame = sendFrame;
   }
 
-  /** Sends a Window frame if its fields have changed. */
-  void announceWindow(int size) {
-    var window = new ServerFrame.Window(size, context.admission.getIntervalMillis());
+  /**
+   * Sends a Window frame if its fields have changed.
+   *
+   * @param needsInterval whether it has an interval even if the shard is not overloaded
+   */
+  void announceWindow(int size, boolean needsInterval) {
+    var window =
+        new ServerFrame.Window(
+            size, Math.max(context.admission.getIntervalMillis(), needsInterval ? 1 : 0));
     if (!window.equals(announced)) {
       if (announced.size() == AdmissionWindow.MAX_SIZE && size < announced.size()) {
         context.events.recordEvent("session_throttled");

@@ -43,6 +43,12 @@ final class FramedSession extends GatewaySession {
   private static final long MIN_IDLE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1000);
   private static final long MAX_IDLE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
 
+  /**
+   * After 2.5 s with only Pongs a client opens sockets to other nodes, unless a Window has an
+   * interval. Each would repeat the lookup, and often replace this socket.
+   */
+  private static final long SLOW_LOOKUP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final ChargedQueue<Send> sends = createInputQueue(Send::payload);
   private final ChargedQueue<Query> queries = createInputQueue(Query::payload);
 
@@ -88,6 +94,12 @@ final class FramedSession extends GatewaySession {
   /** When {@link #lastPosition} last advanced, or the session started. */
   private long lastWriteNanos;
 
+  /** When the session started, or last lost its owner. */
+  private long detachedSinceNanos;
+
+  /** Whether the Window has an interval because of a slow lookup. */
+  private boolean hasSlowLookup;
+
   private @Nullable Cancellable idleReattachment;
 
   /** Null until a client that accepts presence deltas gets a Presence. */
@@ -111,6 +123,7 @@ final class FramedSession extends GatewaySession {
     mirrors = new MirrorTracker(hello.mirrors());
     lastPosition = hello.lastPosition();
     lastWriteNanos = context.scheduler.getMonotonicNanos();
+    detachedSinceNanos = lastWriteNanos;
     confirmedThrough = hello.confirmedThrough();
     initialResendAgeMillis = Math.min(hello.resendAgeMillis(), Long.MAX_VALUE / 2);
   }
@@ -148,6 +161,12 @@ final class FramedSession extends GatewaySession {
 
   private void handlePing(ClientFrame.Ping ping) {
     sendGatewayFrame(new ServerFrame.Pong(ping.id()));
+    if (!ping.hasWaitingCalls()) {
+      hasSlowLookup =
+          (isWelcomed || !isStandby)
+              && hasHealthyLookup()
+              && context.scheduler.getMonotonicNanos() - detachedSinceNanos >= SLOW_LOOKUP_NANOS;
+    }
     announceWindow();
     if (ping.hasWaitingCalls() && !hasWaitingCalls && !isWelcomed) {
       hasWaitingCalls = true;
@@ -178,9 +197,10 @@ final class FramedSession extends GatewaySession {
   /** The first frame of a standby socket has to be Ready. */
   private void announceWindow() {
     if (pacer != null
+        || hasSlowLookup
         || window.getSize() < AdmissionWindow.MAX_SIZE
         || (context.admission.getIntervalMillis() > 0 && (isWelcomed || !isStandby))) {
-      getOrCreatePacer().announceWindow(window.getSize());
+      getOrCreatePacer().announceWindow(window.getSize(), hasSlowLookup);
     }
   }
 
@@ -279,6 +299,10 @@ final class FramedSession extends GatewaySession {
         isWelcomed = true;
         hasWaitingCalls = false;
         resetRetryDelay();
+        if (hasSlowLookup) {
+          hasSlowLookup = false;
+          announceWindow();
+        }
       }
       case ServerFrameCodec.DIVERGED ->
           close(CloseCodes.NORMAL, ErrorCode.HISTORY_DIVERGED.getCode());
@@ -410,6 +434,7 @@ final class FramedSession extends GatewaySession {
   @Override
   void handleOwnerChanged(boolean isFailover) {
     context.events.recordEvent("session_reattached");
+    detachedSinceNanos = context.scheduler.getMonotonicNanos();
     if (!sends.isEmpty()) {
       interruptedThrough = Math.max(interruptedThrough, sends.getLast().number());
     }

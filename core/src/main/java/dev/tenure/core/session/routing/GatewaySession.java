@@ -167,6 +167,12 @@ abstract sealed class GatewaySession extends RoutedWork
     }
   }
 
+  /** Whether the session waits for a lookup that no fault of this node or its link delays. */
+  final boolean hasHealthyLookup() {
+    return context.isBucketWorking()
+        && (hasLocalLookup() || (lastLink != null && lastLink.isLookingUp(lastLinkId)));
+  }
+
   final SessionAttachment createAttachment() {
     isPrincipalUnsent = false;
     return new SessionAttachment(connectionId, principal, path, query, createHello(), savedState);

@@ -94,6 +94,11 @@ final class OutboundLink {
     return id;
   }
 
+  /** Whether the owner responds, and has yet to answer the attachment with {@code id}. */
+  boolean isLookingUp(long id) {
+    return attachments.containsKey(id) && monitor.isResponding();
+  }
+
   /** Ends the owner's wait for a session that has closed before it was attached. */
   void cancelAttachment(long id) {
     LinkAttachment attachment = attachments.get(id);

@@ -149,6 +149,10 @@ abstract sealed class RoutedWork implements EndpointDirectory.Callback
     }
   }
 
+  final boolean hasLocalLookup() {
+    return !localLookup.equals(Cancellable.NONE);
+  }
+
   /** Removes finished work from the lookup on this node, if it waits for one. */
   final void cancelLocalLookup() {
     localLookup.cancel();
@@ -216,6 +220,7 @@ abstract sealed class RoutedWork implements EndpointDirectory.Callback
 
   @Override
   public void handleLookupFailure(HostError error) {
+    localLookup = Cancellable.NONE;
     long retryMillis = error.hasCode(ErrorCode.UNAVAILABLE) ? error.retryAfterMillis() : 0;
     boolean isOutage = retryMillis == ObjectDirectory.OUTAGE_RETRY_MILLIS;
     if (retryMillis == ObjectDirectory.PENDING_RETRY_MILLIS) {

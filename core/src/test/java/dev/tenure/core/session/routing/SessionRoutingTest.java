@@ -262,6 +262,56 @@ final class SessionRoutingTest {
     assertThat(fleet.events).filteredOn("reported_unreachable"::equals).hasSizeBetween(4, 6);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void announcesAnIntervalUntilASlowLookupEnds(boolean isLocal) {
+    FakeNode activating = isLocal ? gateway : fleet.owner;
+    FakeClient client = openClientWithSlowLookup(activating);
+    assertThat(listIntervals(client)).containsExactly(1L);
+
+    activating.lookupFailureDelay = null;
+    activating.redirectTarget = null;
+    fleet.runUntil(() -> !object.attachments.isEmpty());
+    fleet.runFor(Duration.ofMillis(100));
+
+    assertThat(listIntervals(client)).containsExactly(1L, 0L);
+  }
+
+  @Test
+  void endsTheIntervalOfASlowLookupWhoseNodeFallsSilent() {
+    FakeClient client = openClientWithSlowLookup(fleet.owner);
+
+    fleet.silenceOwner();
+    fleet.runFor(Duration.ofSeconds(1));
+    sendPing(client);
+
+    assertThat(listIntervals(client)).containsExactly(1L, 0L);
+  }
+
+  private FakeClient openClientWithSlowLookup(FakeNode activating) {
+    activating.lookupFailureDelay = Duration.ofSeconds(5);
+    activating.redirectTarget = fleet.nodes.getLast();
+    FakeClient client = FakeClient.openFramed(gateway);
+    fleet.runFor(Duration.ofMillis(500));
+    sendPing(client);
+    assertThat(listIntervals(client)).isEmpty();
+    fleet.runFor(Duration.ofSeconds(1));
+    sendPing(client);
+    return client;
+  }
+
+  private void sendPing(FakeClient client) {
+    client.session.handleFrame(new ClientFrame.Ping(1, false));
+    fleet.runFor(Duration.ofMillis(10));
+  }
+
+  private static List<Long> listIntervals(FakeClient client) {
+    return client.frames.stream()
+        .filter(ServerFrame.Window.class::isInstance)
+        .map(frame -> (long) ((ServerFrame.Window) frame).intervalMillis())
+        .toList();
+  }
+
   @Test
   void asksTheSameNodeAgainWhileItsLookupContinues() {
     FakeNode activating = fleet.nodes.getLast();
