@@ -116,7 +116,8 @@ public final class Takeover {
     MemoryBudget budget = memory.getBudget();
     long initialBytes = Math.min(INITIAL_WINDOW_BYTES, windowBytes);
     boolean hasWindow =
-        initialBytes > budget.getSmallBytes()
+        !isClosed
+            && initialBytes > budget.getSmallBytes()
             && budget.getUsedBytes(MemoryPurpose.TAIL)
                 < budget.getLimitBytes() / INITIAL_WINDOW_DIVISOR
             && reservation.tryGrowTo(COPY_COUNT * initialBytes);
