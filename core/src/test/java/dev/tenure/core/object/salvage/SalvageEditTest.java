@@ -42,12 +42,7 @@ class SalvageEditTest {
         new LostWrites(
             List.of(lost), Map.of(epoch, new LostWrites.Fork(surviving.position(), sequence, 0)));
 
-    new SalvageEdit(
-            new SalvagedCopies.Merged(lostWrites, Map.of()),
-            state,
-            AppliedWork.NONE,
-            false,
-            List.of())
+    createEdit(lostWrites, state, false)
         .createRecords(state.snapshot(), 3, 0)
         .forEachRemaining(state::apply);
 
@@ -60,13 +55,7 @@ class SalvageEditTest {
     WriteRecord lost = createRecord(new Position(1, 1), new Operation.Put("key", new byte[1]));
     var lostWrites =
         new LostWrites(List.of(lost), Map.of(1L, new LostWrites.Fork(Position.START, 1, 0)));
-    var edit =
-        new SalvageEdit(
-            new SalvagedCopies.Merged(lostWrites, Map.of()),
-            state,
-            AppliedWork.NONE,
-            true,
-            List.of());
+    var edit = createEdit(lostWrites, state, true);
     var purge = new Position(2, 1);
     state.apply(createRecord(purge, PurgeMarks.createLimit(state, purge).orElseThrow()));
 
@@ -93,12 +82,7 @@ class SalvageEditTest {
     var lostWrites =
         new LostWrites(List.of(run), Map.of(2L, new LostWrites.Fork(state.getPosition(), 2, 0)));
 
-    new SalvageEdit(
-            new SalvagedCopies.Merged(lostWrites, Map.of()),
-            state,
-            AppliedWork.NONE,
-            true,
-            List.of())
+    createEdit(lostWrites, state, true)
         .createRecords(state.snapshot(), 3, 0)
         .forEachRemaining(state::apply);
 
@@ -115,13 +99,7 @@ class SalvageEditTest {
     state.apply(surviving);
     var lostWrites =
         new LostWrites(List.of(lost), Map.of(1L, new LostWrites.Fork(surviving.position(), 3, 0)));
-    var edit =
-        new SalvageEdit(
-            new SalvagedCopies.Merged(lostWrites, Map.of()),
-            state,
-            AppliedWork.NONE,
-            true,
-            List.of());
+    var edit = createEdit(lostWrites, state, true);
 
     edit.createRecords(state.snapshot(), 2, 0).forEachRemaining(state::apply);
 
@@ -177,13 +155,7 @@ class SalvageEditTest {
     pieces.remove(missingIndex);
     var state = new ObjectState();
     var lostWrites = new LostWrites(pieces, Map.of(1L, new LostWrites.Fork(Position.START, 1, 0)));
-    var edit =
-        new SalvageEdit(
-            new SalvagedCopies.Merged(lostWrites, Map.of()),
-            state,
-            AppliedWork.NONE,
-            false,
-            List.of());
+    var edit = createEdit(lostWrites, state, false);
 
     edit.createRecords(state.snapshot(), 2, 0).forEachRemaining(state::apply);
 
@@ -201,17 +173,17 @@ class SalvageEditTest {
             Map.of(2L, new LostWrites.Fork(Position.START, 1, 0)),
             Set.of(lost.position()));
 
-    new SalvageEdit(
-            new SalvagedCopies.Merged(lostWrites, Map.of()),
-            state,
-            AppliedWork.NONE,
-            false,
-            List.of())
+    createEdit(lostWrites, state, false)
         .createRecords(state.snapshot(), 3, 0)
         .forEachRemaining(state::apply);
 
     assertThat(state.getValue("key")).isNull();
     assertThat(SalvageMarks.isApplied(state, lost)).isTrue();
+  }
+
+  private static SalvageEdit createEdit(LostWrites lost, ObjectState state, boolean isForced) {
+    return new SalvageEdit(
+        new SalvagedCopies.Merged(lost, Map.of()), state, AppliedWork.NONE, isForced, List.of());
   }
 
   private static WriteRecord createMigrationEnd(long epoch, boolean isRestore) {
