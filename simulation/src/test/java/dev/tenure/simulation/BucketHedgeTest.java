@@ -3,6 +3,8 @@ package dev.tenure.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.bucket.Priority;
+import dev.tenure.core.bucket.RequestLimiter;
 import dev.tenure.simulation.port.BucketFaults;
 import dev.tenure.simulation.port.BucketStore;
 import dev.tenure.simulation.port.SimulatedBucket;
@@ -22,12 +24,7 @@ class BucketHedgeTest {
   private final TrafficCounts traffic = new TrafficCounts();
   private final SimulatedProcess process = new SimulatedProcess(world, "node");
   private final BucketClient client =
-      new BucketClient(
-          new SimulatedBucket(world, new BucketStore(world), process, faults, traffic),
-          process,
-          world.getRandom(),
-          64,
-          BucketClient.Urgency.HEDGED);
+      createClient(new SimulatedBucket(world, new BucketStore(world), process, faults, traffic));
 
   @Test
   void repeatsFewRequestsIfAllAreSlow() {
@@ -51,6 +48,12 @@ class BucketHedgeTest {
       assertThat(Duration.ofNanos(world.getNowNanos() - startNanos))
           .isLessThan(Duration.ofMillis(100));
     }
+  }
+
+  private BucketClient createClient(SimulatedBucket bucket) {
+    var limiter = new RequestLimiter(bucket, process.getMonotonicNanos());
+    return new BucketClient.Factory(limiter, process, world.getRandom())
+        .createClient(bucket, Priority.FOREGROUND, 64);
   }
 
   private void readKey(Runnable onSent) {

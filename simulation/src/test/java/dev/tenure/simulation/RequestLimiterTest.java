@@ -6,6 +6,7 @@ import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.bucket.Priority;
 import dev.tenure.core.bucket.RequestLimiter;
+import dev.tenure.core.port.Bucket;
 import dev.tenure.simulation.port.BucketCapacity;
 import dev.tenure.simulation.port.BucketFaults;
 import dev.tenure.simulation.port.BucketFaults.Outage;
@@ -14,11 +15,13 @@ import dev.tenure.simulation.port.SimulatedBucket;
 import dev.tenure.simulation.port.SimulatedProcess;
 import dev.tenure.simulation.port.TrafficCounts;
 import dev.tenure.simulation.port.World;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -246,6 +249,43 @@ class RequestLimiterTest {
 
     assertThat(storedCount).hasValue(1);
     assertThat(node.traffic.getBucketRequestCounts()).containsOnlyKeys("PUT keys");
+  }
+
+  @Test
+  void runsALongChainOfRequestsThatAreAnsweredWithinTheCall() {
+    var bucket =
+        (Bucket)
+            Proxy.newProxyInstance(
+                Bucket.class.getClassLoader(),
+                new Class<?>[] {Bucket.class},
+                (_, method, arguments) ->
+                    method.isDefault()
+                        ? Bucket.REQUEST_EQUIVALENT_BYTES
+                        : answerAbsent(arguments[1]));
+    var process = new SimulatedProcess(world, "command");
+    var client =
+        new BucketClient(bucket, process, world.getRandom(), 8, BucketClient.Urgency.BACKGROUND);
+    var answerCount = new AtomicInteger();
+
+    readInSequence(client, answerCount, 20_000);
+
+    waitUntil(() -> answerCount.get() == 20_000);
+  }
+
+  private static void readInSequence(BucketClient client, AtomicInteger answerCount, int count) {
+    client.get(
+        "absent",
+        _ -> {
+          if (answerCount.incrementAndGet() < count) {
+            readInSequence(client, answerCount, count);
+          }
+        });
+  }
+
+  @SuppressWarnings("unchecked")
+  private static int answerAbsent(Object callback) {
+    ((Consumer<Bucket.GetResult>) callback).accept(new Bucket.Absent());
+    return 0;
   }
 
   private List<Node> startNodesOnLimitedStore(int nodeCount) {

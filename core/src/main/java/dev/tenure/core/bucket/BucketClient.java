@@ -100,7 +100,10 @@ public final class BucketClient {
   private boolean hasRetriedSinceSuccess;
   private @Nullable Failure lastFailure;
 
-  /** Creates a client with a limiter of its own, for work outside a node's core. */
+  /**
+   * Creates a client with a limiter of its own, for work outside a node's core. It ignores
+   * latencies, because a command's bucket may answer from a cache, or have a queue of its own.
+   */
   public BucketClient(
       Bucket bucket,
       Scheduler scheduler,
@@ -110,7 +113,7 @@ public final class BucketClient {
     this(
         new MeasuredBucket(
             bucket,
-            new RequestLimiter(bucket, scheduler.getMonotonicNanos()),
+            new RequestLimiter(bucket, scheduler.getMonotonicNanos(), false),
             new RequestQueue(Priority.FOREGROUND, scheduler, maxConcurrency, false)),
         random,
         urgency,

@@ -48,6 +48,7 @@ public final class RequestLimiter {
   private static final long OUTAGE_BACKGROUND_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   private final int bytesPerCost;
+  private final boolean followsDelay;
   private final BucketProgress readProgress;
   private final BucketProgress writeProgress;
   private final DelayEstimator estimator;
@@ -65,6 +66,12 @@ public final class RequestLimiter {
   private boolean hasOutageTimer;
 
   public RequestLimiter(Bucket bucket, long nowNanos) {
+    this(bucket, nowNanos, true);
+  }
+
+  /** Without {@code followsDelay}, only failures shrink the windows. */
+  RequestLimiter(Bucket bucket, long nowNanos, boolean followsDelay) {
+    this.followsDelay = followsDelay;
     bytesPerCost = bucket.getRequestEquivalentBytes();
     readProgress = new BucketProgress(nowNanos);
     writeProgress = new BucketProgress(nowNanos);
@@ -110,8 +117,14 @@ public final class RequestLimiter {
       foregroundWaitingCount += isForeground(ticket) ? 1 : 0;
       isStarted = startTickets(ticket.queue.loop, ticket);
     }
-    if (isStarted) {
+    RequestQueue queue = ticket.queue;
+    if (isStarted && queue.isStarting) {
+      // A command's bucket may answer within the call, and a chain of requests must not recurse.
+      queue.loop.execute(ticket.onStart);
+    } else if (isStarted) {
+      queue.isStarting = true;
       ticket.onStart.run();
+      queue.isStarting = false;
     }
   }
 
@@ -152,7 +165,9 @@ public final class RequestLimiter {
   synchronized void recordLatency(
       RequestQueue queue, boolean isWrite, long byteCount, long startNanos) {
     long nowNanos = queue.loop.getMonotonicNanos();
-    long delayNanos = estimator.recordAnswer(isWrite, getBodyCost(byteCount), startNanos, nowNanos);
+    long delayNanos =
+        estimator.recordAnswer(
+            isWrite, getBodyCost(byteCount), followsDelay ? startNanos : nowNanos, nowNanos);
     if (queue.priority != Priority.RESERVED) {
       getWindow(queue).recordAnswer(getCost(isWrite, byteCount), startNanos, delayNanos, nowNanos);
     }

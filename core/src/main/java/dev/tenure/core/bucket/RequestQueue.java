@@ -42,6 +42,9 @@ final class RequestQueue {
   /** The attempts that have failed since the last success. Only its loop uses it. */
   int consecutiveFailureCount;
 
+  /** Whether an attempt is being started within its submission. Only its loop uses it. */
+  boolean isStarting;
+
   /** Its next warning is logged no earlier. Only its loop uses it. */
   long nextLogNanos;
 
