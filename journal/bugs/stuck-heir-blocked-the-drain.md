@@ -6,5 +6,5 @@
 - **Fix.** After a quarter of a revocation timeout, a drain visits the objects of the other heirs, and leaves the lease CLOSED.
 - **What remains.** The stuck heir's share waits for its log, like its own objects. It may have confirmed their writes on the missing disks, and nothing else would show that.
   A marker in the bucket before an heir's first start would help only if no client asked for any of its objects, and would cost every failover a request and a stored format. Not built.
-- **Cost.** Nodes that stand by repeat that pass, at two reads for each object, because nothing records it.
+- **Cost.** The final drain repeats that pass, at two reads for each object.
 - **Test.** `InheritanceTest.firesAlarmsBesideAnHeirWhoseLogWaitsForDisks`.
