@@ -3,8 +3,11 @@ package dev.tenure.simulation.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.core.cluster.ClusterConfig;
+import dev.tenure.core.object.ownership.ActivationConfig;
 import dev.tenure.core.port.PeerNetwork.Lane;
 import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.fleet.SimulationConfigs;
 import dev.tenure.simulation.port.FrameFaults;
 import dev.tenure.simulation.port.SimulatedNetwork;
 import java.time.Duration;
@@ -78,6 +81,32 @@ class TailServerScenarioTest {
                 node.getTraffic().getBucketRequestCounts().getOrDefault("GET heads", 0L)
                     > ids.size() / 4)
         .hasSize(1);
+  }
+
+  @Test
+  void oneFollowerReadsItsJournalAfterTheRestartedOwnerHasFailedAgain() {
+    ClusterConfig defaults = SimulationConfigs.createDefaultConfig().cluster();
+    var notes = new NoteFleet(6, defaults, ActivationConfig.createDefault());
+    notes.fleet.runFor(Duration.ofSeconds(10));
+    notes.put(NoteFleet.getId(0), "key", "");
+    SimulatedNode owner = notes.findOwner(NoteFleet.getId(0));
+    List<ObjectId> allIds = IntStream.range(0, 120).mapToObj(NoteFleet::getId).toList();
+    allIds.forEach(id -> notes.put(id, "key", id.name()));
+    List<ObjectId> ids = allIds.stream().filter(id -> notes.findOwner(id) == owner).toList();
+    String padding = "x".repeat(8 * defaults.journalFileBytes() / ids.size());
+    ids.forEach(id -> notes.put(id, "padding", padding));
+    notes.fleet.runFor(Duration.ofSeconds(5));
+    notes.fleet.getNodes().forEach(SimulatedNode::kill);
+    notes.fleet.getNodes().forEach(SimulatedNode::start);
+    notes.fleet.runFor(Duration.ofSeconds(3));
+
+    owner.kill();
+
+    assertThat(ids).allMatch(id -> notes.get(id, "key").equals(id.name()));
+    notes.fleet.runUntil(
+        "the logs are drained", () -> notes.getEventCount("log_drained") == 7, NoteFleet.TIMEOUT);
+    assertThat(notes.getEventCount("closed_log_read")).isOne();
+    assertThat(notes.getEventCount("drain_started")).isEqualTo(7);
   }
 
   /** Returns the objects of the node that was killed, each of which has a tail. */

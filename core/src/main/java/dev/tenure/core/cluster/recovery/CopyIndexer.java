@@ -69,6 +69,10 @@ final class CopyIndexer {
     loaded.await(_ -> onLoaded.run());
   }
 
+  boolean areFilesLoaded() {
+    return loaded.isComplete();
+  }
+
   LogIndex getIndex(IncarnationId incarnation) {
     IndexedLog log = logs.get(incarnation);
     return log == null ? LogIndex.EMPTY : log.index;

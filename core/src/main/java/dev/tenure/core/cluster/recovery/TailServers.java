@@ -4,12 +4,11 @@ import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Peer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
@@ -27,8 +26,8 @@ final class TailServers {
   private enum Preference {
     FOLLOWER,
     FAILING_FOLLOWER,
-    /** It would read most of the log from segments. */
-    INCOMPLETE_FOLLOWER,
+    JOURNAL_FOLLOWER,
+    PARTIAL_FOLLOWER,
     OWNER,
     FAILING
   }
@@ -40,13 +39,17 @@ final class TailServers {
   /** The calls that have failed since each server's last reply. */
   private final Map<Peer, Failures> failuresByServer = new HashMap<>();
 
-  private final Set<Peer> incompleteServers = new HashSet<>();
+  /** Of the servers that are known to have no index. */
+  private final Map<Peer, Coverage> coverageByServer = new HashMap<>();
 
   TailServers(RecoveryContext context) {
     this.context = context;
   }
 
-  /** Spreads the objects over the most preferred servers. An empty result means this node. */
+  /**
+   * Spreads the objects over the servers that have an index. Otherwise all nodes choose the same
+   * one, which then also drains, so that the log is read once. An empty result means this node.
+   */
   Optional<Peer> chooseServer(Lease lease, ObjectKey key) {
     var serversByPreference = new TreeMap<Preference, List<Peer>>();
     for (Lease.Copy copy : lease.ensemble()) {
@@ -59,7 +62,11 @@ final class TailServers {
     }
     return serversByPreference.values().stream()
         .findFirst()
-        .map(servers -> servers.get(Math.floorMod(key.hashCode(), servers.size())))
+        .map(
+            servers ->
+                servers.stream().anyMatch(this::isIncomplete)
+                    ? Collections.max(servers, WorkerElection.createRankOrder(lease))
+                    : servers.get(Math.floorMod(key.hashCode(), servers.size())))
         .filter(server -> !server.equals(context.cluster().localPeer()));
   }
 
@@ -75,8 +82,8 @@ final class TailServers {
     failuresByServer.remove(server);
   }
 
-  void recordIncomplete(Peer server) {
-    incompleteServers.add(server);
+  void recordIncomplete(Peer server, Coverage coverage) {
+    coverageByServer.put(server, coverage);
   }
 
   boolean isFailing(Peer server) {
@@ -84,17 +91,18 @@ final class TailServers {
   }
 
   boolean isIncomplete(Peer server) {
-    return server.equals(context.cluster().localPeer()) || incompleteServers.contains(server);
+    return coverageByServer.containsKey(server);
   }
 
   private Preference getPreference(Peer server, Lease lease) {
-    boolean isOwner = server.equals(lease.owner());
-    if (!isOwner && !isIncomplete(server)) {
+    if (server.equals(lease.owner())) {
+      return isFailing(server) ? Preference.FAILING : Preference.OWNER;
+    } else if (!isIncomplete(server)) {
       return isFailing(server) ? Preference.FAILING_FOLLOWER : Preference.FOLLOWER;
-    } else if (isFailing(server)) {
-      return Preference.FAILING;
+    } else if (coverageByServer.get(server) == Coverage.JOURNAL) {
+      return Preference.JOURNAL_FOLLOWER;
     }
-    return isOwner ? Preference.OWNER : Preference.INCOMPLETE_FOLLOWER;
+    return isFailing(server) ? Preference.FAILING : Preference.PARTIAL_FOLLOWER;
   }
 
   private boolean isLost(Peer server) {

@@ -44,7 +44,7 @@ final class TailService {
     RECORDS,
     /** The server is still loading the log, and the client asks again. */
     LOADING,
-    /** The server would have to read most of the log from segments, and was not asked to. */
+    /** The server would have to read most of the log, and was not asked to. */
     INCOMPLETE,
     /** The tail exceeds the server's memory, so the client reads it from segments itself. */
     OVERSIZED,
@@ -192,10 +192,26 @@ final class TailService {
     return (known == null ? lease : known.getLease()).state() == Lease.State.DRAINED;
   }
 
-  /**
-   * Whether this node needs at most the last few segments. A follower that joined above the floor,
-   * or has left the ensemble, needs hundreds.
-   */
+  /** Until the index files are listed, it counts on none of them. */
+  Coverage getCoverage(Lease closed) {
+    if (indexer.areFilesLoaded() && canServeQuickly(closed)) {
+      return Coverage.INDEXED;
+    }
+    return context.copies().getCopies(closed.incarnation()).stream()
+            .anyMatch(copy -> copy.isComplete(closed.floor().offset(), closed.uploaded().offset()))
+        ? Coverage.JOURNAL
+        : Coverage.PARTIAL;
+  }
+
+  /** Starts the pass over the journal before the first request, if one is needed. */
+  void preloadFromJournal(Lease closed) {
+    if (!closedLogs.containsKey(closed.incarnation())
+        && indexer.areFilesLoaded()
+        && getCoverage(closed) == Coverage.JOURNAL) {
+      loadIndex(closed, Long.MIN_VALUE, _ -> {});
+    }
+  }
+
   private boolean canServeQuickly(Lease lease) {
     TailSource log = closedLogs.get(lease.incarnation());
     long floorOffset = lease.floor().offset();
@@ -250,7 +266,8 @@ final class TailService {
     getClosedLease(
         request.incarnation(),
         lease -> {
-          if (mayLoad || canServeQuickly(lease)) {
+          Coverage coverage = getCoverage(lease);
+          if (mayLoad || coverage == Coverage.INDEXED) {
             loadIndex(
                 lease,
                 request.key().high(),
@@ -265,7 +282,11 @@ final class TailService {
                                 reply,
                                 () -> reply.accept(encodeKind(PageKind.LOADING)))));
           } else {
-            replyIfInTime.accept(() -> reply.accept(encodeKind(PageKind.INCOMPLETE)));
+            replyIfInTime.accept(
+                () ->
+                    reply.accept(
+                        encodeKind(PageKind.INCOMPLETE)
+                            .writeBoolean(coverage == Coverage.JOURNAL)));
           }
         });
   }
@@ -302,10 +323,7 @@ final class TailService {
         scanPage();
         return;
       }
-      Optional<Peer> server =
-          canServeQuickly(lease) || failureCount >= MAX_FAILURE_COUNT
-              ? Optional.empty()
-              : getServers().chooseServer(lease, request.key());
+      Optional<Peer> server = chooseServer();
       if (server.isEmpty()) {
         loadIndex(
             lease,
@@ -327,6 +345,16 @@ final class TailService {
         hasWaited = false;
         callServer(server.get());
       }
+    }
+
+    /** An empty result means this node. */
+    private Optional<Peer> chooseServer() {
+      Coverage coverage = getCoverage(lease);
+      if (coverage == Coverage.INDEXED || failureCount >= MAX_FAILURE_COUNT) {
+        return Optional.empty();
+      }
+      getServers().recordIncomplete(cluster.localPeer(), coverage);
+      return getServers().chooseServer(lease, request.key());
     }
 
     /** The timeout doubles after each failure, so that a slow server's work is not discarded. */
@@ -371,7 +399,9 @@ final class TailService {
         case LOADING -> requestPage();
         case INCOMPLETE -> {
           cluster.events().recordEvent("tail_server_incomplete");
-          getServers().recordIncomplete(server);
+          // An earlier release does not send the flag.
+          boolean hasJournal = page.hasRemaining() && page.readBoolean();
+          getServers().recordIncomplete(server, hasJournal ? Coverage.JOURNAL : Coverage.PARTIAL);
           requestPage();
         }
         case OVERSIZED -> scanPage();

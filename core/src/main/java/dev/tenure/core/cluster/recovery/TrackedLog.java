@@ -6,6 +6,7 @@ import dev.tenure.core.cluster.LogConsumer;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.lease.LeaseDirectory.Observation;
 import dev.tenure.core.cluster.lease.StoredLease;
+import dev.tenure.core.cluster.recovery.WorkerElection.Delays;
 import dev.tenure.core.log.journal.LogCopy;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Peer;
@@ -58,6 +59,7 @@ final class TrackedLog {
   private long salvagedOffset = Long.MAX_VALUE;
   private int skippedHeirCount = Integer.MAX_VALUE;
   private long pausedUntilNanos;
+  private long lastOpenHeirNanos;
   private long trackedUntilNanos;
   private boolean isForbiddingHeirs;
 
@@ -76,6 +78,7 @@ final class TrackedLog {
     this.election = new WorkerElection(context);
     this.trackedUntilNanos = cluster.getNowNanos();
     this.pausedUntilNanos = trackedUntilNanos;
+    this.lastOpenHeirNanos = trackedUntilNanos;
   }
 
   /** Starts the heartbeats without waiting for the lease, which an outage may withhold. */
@@ -241,7 +244,7 @@ final class TrackedLog {
     }
     if (recovery == null) {
       if (cluster.getNowNanos() - pausedUntilNanos >= 0
-          && election.isTurnDue(known, 0, getRecoveryDelayNanos())) {
+          && election.isTurnDue(known.getLease(), known.firstSeenNanos(), getRecoveryDelays())) {
         recovery = new LogRecovery(context, known);
         recovery.start();
       }
@@ -297,6 +300,15 @@ final class TrackedLog {
     callbacks.forEach(waiter -> waiter.accept(describeClosure(known)));
     List<IncarnationId> openHeirs =
         drained ? List.of() : heirs.advanceSuccession(lease, getClosedPollNanos());
+    if (!openHeirs.isEmpty()) {
+      lastOpenHeirNanos = cluster.getNowNanos();
+    }
+    // The objects of a failed heir need this log's tails as soon as its own log is closed.
+    if (hasCopy()
+        && openHeirs.stream().anyMatch(context.leases()::isKnownRevoked)
+        && election.isFirst(lease)) {
+      tails.preloadFromJournal(lease);
+    }
     if (drained && drain != null && !drain.isLeaseWritten()) {
       cancelDrain();
     }
@@ -317,19 +329,36 @@ final class TrackedLog {
 
   private void startDrainIfDue(Observation known) {
     Lease lease = known.getLease();
-    boolean drained = lease.state() == Lease.State.DRAINED;
-    // Waiting clients activate their objects before the drain competes with them.
-    boolean hasTails = !drained && lease.getClosure().endOffset() > lease.floor().offset();
-    long firstDelayNanos =
-        hasTails && lease.getSuccession().heirs().isEmpty()
-            ? 2 * cluster.config().suspicionTimeout().toNanos()
-            : 0;
-    long standbyDelayNanos =
-        cluster.config().getRevocationNanos() * (hasCopy() || drained ? 1 : 3) / 2;
-    if ((!drained || context.membership().getListedMembers().contains(lease.getMember()))
-        && election.isTurnDue(known, firstDelayNanos, standbyDelayNanos)) {
+    long readyNanos =
+        known.firstSeenNanos() - lastOpenHeirNanos > 0 ? known.firstSeenNanos() : lastOpenHeirNanos;
+    if ((lease.state() != Lease.State.DRAINED
+            || context.membership().getListedMembers().contains(lease.getMember()))
+        && election.isTurnDue(lease, readyNanos, getDrainDelays(lease))) {
       createDrain(known, this::handleDrainDone).start();
     }
+  }
+
+  private Delays getDrainDelays(Lease lease) {
+    long revocationNanos = cluster.config().getRevocationNanos();
+    long silenceNanos = revocationNanos / 2;
+    if (lease.state() == Lease.State.DRAINED
+        || lease.getClosure().endOffset() == lease.floor().offset()) {
+      return new Delays(0, silenceNanos, silenceNanos);
+    }
+    // Waiting clients activate their objects before the drain competes with them.
+    long firstNanos =
+        lease.getSuccession().heirs().isEmpty()
+            ? 2 * cluster.config().suspicionTimeout().toNanos()
+            : 0;
+    long reportNanos = cluster.config().getRenewalIntervalNanos();
+    if (tails.getCoverage(lease) != Coverage.PARTIAL) {
+      return new Delays(firstNanos, reportNanos, silenceNanos);
+    }
+    // A read of the whole log leaves the turn to a complete copy, and the bucket to the clients.
+    firstNanos += cluster.cleanupBucket().isCongested() ? 2 * revocationNanos : 3 * reportNanos;
+    return hasCopy()
+        ? new Delays(firstNanos, silenceNanos, silenceNanos)
+        : new Delays(firstNanos, 3 * silenceNanos, 3 * silenceNanos);
   }
 
   /**
@@ -340,7 +369,10 @@ final class TrackedLog {
     long delayNanos = cluster.config().getRevocationNanos() / 4;
     if (openHeirs.size()
             < Math.min(skippedHeirCount, known.getLease().getSuccession().heirs().size())
-        && election.isTurnDue(known, delayNanos, delayNanos * (hasCopy() ? 1 : 2))) {
+        && election.isTurnDue(
+            known.getLease(),
+            known.firstSeenNanos(),
+            new Delays(delayNanos, hasCopy() ? delayNanos / 2 : 2 * delayNanos, delayNanos))) {
       skippedHeirCount = openHeirs.size();
       cluster.events().recordEvent("log_drained_beside_heir");
       createDrain(known, () -> drain = null).drainBeside(openHeirs);
@@ -361,9 +393,10 @@ final class TrackedLog {
         .schedule(cluster.config().getRevocationNanos(), () -> isDrainRecent = false);
   }
 
-  private long getRecoveryDelayNanos() {
+  private Delays getRecoveryDelays() {
     long timeoutNanos = cluster.config().suspicionTimeout().toNanos();
-    return hasCopy() ? timeoutNanos / 2 : 3 * timeoutNanos;
+    long delayNanos = hasCopy() ? timeoutNanos / 2 : 3 * timeoutNanos;
+    return new Delays(0, delayNanos, delayNanos);
   }
 
   private boolean hasCopy() {

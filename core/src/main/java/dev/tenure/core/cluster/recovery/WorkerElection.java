@@ -58,14 +58,24 @@ final class WorkerElection {
     this.standbyFraction = cluster.random().nextDouble();
   }
 
-  /** Whether this node starts the step that follows the version {@code known}. */
-  boolean isTurnDue(Observation known, long firstDelayNanos, long standbyDelayNanos) {
-    Lease lease = known.getLease();
+  /**
+   * The waits before a step. A random factor of at least 1 applies to the last two.
+   *
+   * @param firstNanos of the first node, from when the step became possible
+   * @param standbyNanos of any other node, in addition to that
+   * @param silenceNanos of every node, from the last report
+   */
+  record Delays(long firstNanos, long standbyNanos, long silenceNanos) {}
+
+  /** Whether this node starts the next step, which has been possible since {@code readyNanos}. */
+  boolean isTurnDue(Lease lease, long readyNanos, Delays delays) {
     long nowNanos = cluster.getNowNanos();
-    long delayNanos = (long) (standbyDelayNanos * getDelayFactor(lease));
-    long ageNanos = nowNanos - known.firstSeenNanos();
-    return (lastReceived == null || lastReceived.getAgeNanos(lease, nowNanos) >= delayNanos)
-        && (ageNanos >= delayNanos || (ageNanos >= firstDelayNanos && isFirst(lease)));
+    double factor = getDelayFactor(lease);
+    long ageNanos = nowNanos - readyNanos;
+    return (lastReceived == null
+            || lastReceived.getAgeNanos(lease, nowNanos) >= delays.silenceNanos() * factor)
+        && ageNanos >= delays.firstNanos()
+        && (ageNanos - delays.firstNanos() >= delays.standbyNanos() * factor || isFirst(lease));
   }
 
   /** Tells all members that this node's work advances, unless it has just done so. */
@@ -103,7 +113,7 @@ final class WorkerElection {
    * The writer of a revocation has just shown that it runs, so it does not depend on the members,
    * which may have failed with the owner. A drain is left to the node that needs the fewest reads.
    */
-  private boolean isFirst(Lease lease) {
+  boolean isFirst(Lease lease) {
     Peer local = cluster.localPeer();
     boolean isWriter = lease.writerId().equals(local.processId());
     Rank rank = getRank(local, lease);
@@ -117,7 +127,7 @@ final class WorkerElection {
             .noneMatch(peer -> getRank(peer, lease) != Rank.NO_COPY && isOutrankedBy(peer, lease));
   }
 
-  private static Comparator<Peer> createRankOrder(Lease lease) {
+  static Comparator<Peer> createRankOrder(Lease lease) {
     return Comparator.comparing((Peer peer) -> getRank(peer, lease)).thenComparing(Peer::processId);
   }
 
