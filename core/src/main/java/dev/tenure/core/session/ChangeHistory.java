@@ -8,6 +8,9 @@ import java.util.function.Consumer;
 public interface ChangeHistory {
   long estimateBytesAfter(long sequence);
 
+  /** Whether the records after {@code sequence} need no bucket request. */
+  boolean isLocalAfter(long sequence);
+
   /** Returns a counter that rises by what a snapshot retains of the data that writes replace. */
   long getSupersededBytes();
 

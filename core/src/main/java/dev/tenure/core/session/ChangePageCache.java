@@ -44,6 +44,7 @@ final class ChangePageCache {
   private final TaskLimiter reads = new TaskLimiter(1);
   private List<Run> page = List.of();
   private Cancellable expiry = Cancellable.NONE;
+  private boolean isReadingLocally;
 
   /**
    * Consecutive records of about half a piece, and their Changes under the prefixes last asked for.
@@ -130,6 +131,11 @@ final class ChangePageCache {
         });
   }
 
+  /** Whether a read is in flight that needs no bucket request. */
+  boolean isReadingLocally() {
+    return isReadingLocally;
+  }
+
   /** Moves one holder from {@code oldRuns} to {@code newRuns}, and returns the latter. */
   List<Run> replaceRuns(List<Run> oldRuns, List<Run> newRuns) {
     for (Run run : newRuns) {
@@ -159,10 +165,12 @@ final class ChangePageCache {
 
   private void readPage(long afterSequence, Runnable onDone) {
     context.events().recordEvent("subscription_read_changes");
+    isReadingLocally = history.isLocalAfter(afterSequence);
     history.readRecords(
         afterSequence,
         getMaxPageBytes(),
         records -> {
+          isReadingLocally = false;
           List<Run> runs = splitIntoRuns(records);
           if (!runs.isEmpty() && hasRoomFor(runs)) {
             storeRuns(afterSequence, runs);

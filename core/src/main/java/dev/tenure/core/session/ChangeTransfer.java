@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class ChangeTransfer implements Transfer {
   private static final long READ_TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
 
+  /** A local read is slow if the node is overloaded, and the snapshot would add to that load. */
+  private static final int LOCAL_READ_TIMEOUT_COUNT = 10;
+
   private final SessionContext context;
   private final ChangePageCache pages;
   private final List<String> prefixes;
@@ -28,6 +31,7 @@ final class ChangeTransfer implements Transfer {
   private long sentBytes;
   private boolean isReading;
   private boolean isClosed;
+  private Cancellable timeout = Cancellable.NONE;
   private @Nullable Transfer fallback;
 
   ChangeTransfer(
@@ -86,7 +90,7 @@ final class ChangeTransfer implements Transfer {
 
   private void readPage(Runnable onReady) {
     isReading = true;
-    Cancellable timeout = context.scheduler().schedule(READ_TIMEOUT_NANOS, () -> fallBack(onReady));
+    scheduleTimeout(1, onReady);
     long afterSequence = check.isComplete() ? sentSequence : check.getCheckedSequence();
     pages.readAfter(
         afterSequence,
@@ -105,6 +109,18 @@ final class ChangeTransfer implements Transfer {
             onReady.run();
           }
         });
+  }
+
+  private void scheduleTimeout(int timeoutCount, Runnable onReady) {
+    Runnable expire =
+        () -> {
+          if (pages.isReadingLocally() && timeoutCount < LOCAL_READ_TIMEOUT_COUNT) {
+            scheduleTimeout(timeoutCount + 1, onReady);
+          } else {
+            fallBack(onReady);
+          }
+        };
+    timeout = context.scheduler().schedule(READ_TIMEOUT_NANOS, expire);
   }
 
   private void setRuns(List<ChangePageCache.Run> newRuns) {

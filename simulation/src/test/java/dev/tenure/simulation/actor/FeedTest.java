@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.api.Connection;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
+import dev.tenure.core.memory.MemoryBudget;
+import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.session.routing.SessionRequest;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.wire.ChangeOperation;
@@ -284,6 +287,25 @@ class FeedTest {
     int stateIndex = slow.frames.indexOf(slow.getFrames(ServerFrame.State.class).getFirst());
     assertThat(readLog(slow.frames.subList(stateIndex, slow.frames.size())))
         .isEqualTo("a".repeat(30) + "bc");
+  }
+
+  @Test
+  void sendsChangesWhoseLocalReadIsSlow() {
+    Position mirrored = fleet.post(FIRST, "fill s/ballast 1000000").position();
+    fleet.post(FIRST, "fill s/paste 300000;append s/log a");
+    MemoryBudget budget = fleet.findOwner(FIRST).getCore().getContext().memory().getBudget();
+    // The read waits for its turn in the queue for this memory.
+    var work = new Reservation(budget, MemoryPurpose.HISTORY);
+    work.resizeTo(budget.getAvailableBytes(MemoryPurpose.HISTORY) - 100_000);
+
+    TestSocket socket = openSocket(List.of(new ClientFrame.Mirror("s/", mirrored)));
+    fleet.runFor(Duration.ofSeconds(2));
+    assertThat(socket.getFrames(ServerFrame.Synced.class)).isEmpty();
+    work.release();
+    socket.waitFor(ServerFrame.Synced.class);
+
+    assertThat(socket.getFrames(ServerFrame.State.class)).isEmpty();
+    assertThat(readLog(socket.frames)).isEqualTo("a");
   }
 
   @Test

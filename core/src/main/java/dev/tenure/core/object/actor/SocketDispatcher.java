@@ -73,6 +73,11 @@ record SocketDispatcher(Actor actor) implements SessionHandler, ChangeHistory {
   }
 
   @Override
+  public boolean isLocalAfter(long sequence) {
+    return actor.getOwned().isLocalAfter(sequence);
+  }
+
+  @Override
   public long getSupersededBytes() {
     return actor.getOwned().getSupersededBytes();
   }

@@ -273,6 +273,11 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
   }
 
   @Override
+  public boolean isLocalAfter(long sequence) {
+    return getHistory().isLocalAfter(sequence);
+  }
+
+  @Override
   public void readRecords(
       long afterSequence, long maxBytes, Consumer<HistoryResult<List<WriteRecord>>> callback) {
     reader.readRecords(afterSequence, maxBytes, callback);

@@ -113,6 +113,9 @@ public interface OwnedObject {
   /** Returns an estimate of the bytes of the records after {@code sequence}. */
   long estimateBytesAfter(long sequence);
 
+  /** Whether those records need no bucket request. */
+  boolean isLocalAfter(long sequence);
+
   /**
    * Reads consecutive records from {@code afterSequence + 1}. It stops at the last one appended
    * before the call, or at the first that brings the total to {@code maxBytes}.

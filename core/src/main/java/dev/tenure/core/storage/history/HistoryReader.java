@@ -418,12 +418,11 @@ public final class HistoryReader {
     long[] byteCount = {0};
     for (int index = 0; index < runs.size() && byteCount[0] < maxBytes; index++) {
       runs.get(index)
-          .visitRecords(
+          .visitRecordsAfter(
+              afterSequence,
               item -> {
-                if (item.mark().sequence() > afterSequence) {
-                  records.add(item.record());
-                  byteCount[0] += item.byteCount();
-                }
+                records.add(item.record());
+                byteCount[0] += item.byteCount();
                 return byteCount[0] < maxBytes;
               });
     }

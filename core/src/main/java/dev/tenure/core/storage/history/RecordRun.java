@@ -47,8 +47,15 @@ public record RecordRun(Mark previous, Mark last, byte[] bytes, int length) impl
    * @throws MalformedDataException if they do not lead from {@code previous} to {@code last}
    */
   public void visitRecords(Predicate<Item> visitor) {
+    visitRecordsAfter(previous.sequence(), visitor);
+  }
+
+  /**
+   * Like {@link #visitRecords}, but decodes no operation of the records through {@code sequence}.
+   */
+  void visitRecordsAfter(long sequence, Predicate<Item> visitor) {
     var reader = new ByteReader(bytes, 0, length);
-    Mark mark = previous;
+    Mark mark = skipThrough(reader, sequence);
     while (reader.hasRemaining()) {
       int byteCount = reader.readLength();
       ByteReader encoded = reader.readSlice(byteCount);
@@ -60,6 +67,18 @@ public record RecordRun(Mark previous, Mark last, byte[] bytes, int length) impl
       }
     }
     mark.checkEquals(last, "end of the records");
+  }
+
+  /**
+   * Advances {@code reader}, which is at the first record, and returns the mark that it reaches.
+   */
+  private Mark skipThrough(ByteReader reader, long sequence) {
+    Mark mark = previous;
+    while (mark.sequence() < sequence && reader.hasRemaining()) {
+      WriteRecord.Stamp stamp = WriteRecord.readStamp(reader.readSlice(reader.readLength()));
+      mark = mark.advance(stamp.position(), stamp.timeMillis());
+    }
+    return mark;
   }
 
   public List<byte[]> listEncodedRecords() {
@@ -81,11 +100,10 @@ public record RecordRun(Mark previous, Mark last, byte[] bytes, int length) impl
           "history has a hole between sequences %d and %d"
               .formatted(appliedSequence, previous.sequence() + 1));
     }
-    visitRecords(
+    visitRecordsAfter(
+        appliedSequence,
         item -> {
-          if (item.mark.sequence() > appliedSequence) {
-            state.apply(item.record);
-          }
+          state.apply(item.record);
           return item.mark.sequence() < lastSequence;
         });
   }
@@ -93,11 +111,7 @@ public record RecordRun(Mark previous, Mark last, byte[] bytes, int length) impl
   /** Returns the records through {@code sequence}, and those after it. */
   List<RecordRun> splitAfter(long sequence) {
     var reader = new ByteReader(bytes, 0, length);
-    Mark mark = previous;
-    while (mark.sequence() < sequence) {
-      WriteRecord record = WriteRecord.read(reader.readSlice(reader.readLength()));
-      mark = mark.advance(record.position(), record.timeMillis());
-    }
+    Mark mark = skipThrough(reader, sequence);
     int index = reader.getIndex();
     return List.of(
         new RecordRun(previous, mark, bytes, index),

@@ -84,7 +84,11 @@ public record WriteRecord(
 
   /** Reads only the position and the time of an encoded record. */
   public static Stamp peekStamp(byte[] encoded) {
-    var reader = new ByteReader(encoded);
+    return readStamp(new ByteReader(encoded));
+  }
+
+  /** Like {@link #peekStamp}, and leaves {@code reader} inside the record. */
+  public static Stamp readStamp(ByteReader reader) {
     Position position = reader.readPosition();
     reader.skip(1);
     return new Stamp(position, reader.readVarint());
