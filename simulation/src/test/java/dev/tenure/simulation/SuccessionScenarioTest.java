@@ -53,7 +53,7 @@ class SuccessionScenarioTest {
     cluster.runFor(Duration.ofSeconds(7));
 
     assertThat(cluster.getEventCount("log_closed")).isEqualTo(18);
-    assertThat(owner.getTraffic().getBucketRequestCounts().get("GET leases")).isLessThan(18);
+    assertThat(owner.getTraffic().getBucketRequestCounts().get("GET leases")).isLessThan(10);
   }
 
   @Test

@@ -70,7 +70,7 @@ class TailServerScenarioTest {
     var notes = new NoteFleet(8);
     List<ObjectId> ids = killOwnerOfTails(notes, 1600);
     notes.fleet.getNodes().forEach(node -> node.getTraffic().resetCounts());
-    notes.fleet.getNodes().forEach(node -> node.getBucketFaults().addedOneWayNanos = 200_000_000);
+    notes.fleet.getNodes().forEach(node -> node.getBucketFaults().addedOneWayNanos = 450_000_000);
 
     notes.fleet.runUntil(
         "the log is drained", () -> notes.getEventCount("log_drained") == 1, NoteFleet.TIMEOUT);
