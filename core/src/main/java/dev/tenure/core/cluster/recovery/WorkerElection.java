@@ -22,6 +22,9 @@ final class WorkerElection {
   /** Well below the shortest standby delay of a recovery. */
   private static final long RECOVERY_REPORT_NANOS = 3 * ClusterContext.TICK_NANOS / 2;
 
+  /** Members without a copy stand by for longer, and need no report of an ordinary failover. */
+  private static final int REPORTS_PER_BROADCAST = 5;
+
   /** The members whose standby delays fall into one delay's length. */
   private static final int MEMBERS_PER_STANDBY_DELAY = 4;
 
@@ -51,6 +54,7 @@ final class WorkerElection {
 
   private @Nullable Report lastReceived;
   private @Nullable Report lastSent;
+  private int recoveryReportCount;
 
   WorkerElection(RecoveryContext context) {
     this.context = context;
@@ -78,21 +82,26 @@ final class WorkerElection {
         && (ageNanos - delays.firstNanos() >= delays.standbyNanos() * factor || isFirst(lease));
   }
 
-  /** Tells all members that this node's work advances, unless it has just done so. */
+  /** Tells the standbys that this node's work advances, unless it has just done so. */
   void reportProgress(Observation known) {
     Lease lease = known.getLease();
     long nowNanos = cluster.getNowNanos();
     long intervalNanos =
         lease.isClosed() ? cluster.config().getRenewalIntervalNanos() : RECOVERY_REPORT_NANOS;
-    if (lastSent == null || lastSent.getAgeNanos(lease, nowNanos) >= intervalNanos) {
-      lastSent = new Report(lease.isClosed(), nowNanos);
-      context
-          .leases()
-          .sendReport(
-              known.stored(),
-              new LeaseReport.Progress(),
-              streamMembers().filter(peer -> !peer.equals(cluster.localPeer())).toList());
+    if (lastSent != null && lastSent.getAgeNanos(lease, nowNanos) < intervalNanos) {
+      return;
     }
+    lastSent = new Report(lease.isClosed(), nowNanos);
+    boolean isForAll = lease.isClosed() || ++recoveryReportCount % REPORTS_PER_BROADCAST == 0;
+    context
+        .leases()
+        .sendReport(
+            known.stored(),
+            new LeaseReport.Progress(),
+            streamMembers()
+                .filter(peer -> isForAll || getRank(peer, lease) != Rank.NO_COPY)
+                .filter(peer -> !peer.equals(cluster.localPeer()))
+                .toList());
   }
 
   void recordProgress(Lease lease) {
@@ -102,7 +111,8 @@ final class WorkerElection {
   boolean isRecoveryReported() {
     return lastReceived != null
         && !lastReceived.isClosed()
-        && cluster.getNowNanos() - lastReceived.timeNanos() < 2 * RECOVERY_REPORT_NANOS;
+        && cluster.getNowNanos() - lastReceived.timeNanos()
+            < 2 * REPORTS_PER_BROADCAST * RECOVERY_REPORT_NANOS;
   }
 
   boolean isOutrankedBy(Peer other, Lease lease) {
