@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * <p>It answers Pings only with a periodic Pong of id 0. After one, the libraries open no second
  * socket for 5 s and send one Ping, whereas real Pongs draw three Pings a second and a second
  * socket after 2.5 s. A late real Pong would raise their estimate of the round trip, and so delay
- * their detection of the next failure.
+ * their detection of the next failure. A client without a {@code socketId} is no library, so its
+ * Pings wait, as they do while a Hello is authorized.
  *
  * <p>Thread: the shard.
  */
@@ -19,15 +20,27 @@ final class SocketHold {
   private static final long PONG_INTERVAL_MILLIS = 1500;
 
   private final WebSocketWriter writer;
+  private final boolean isLibrary;
   private ClientFrame.@Nullable Hello waitingHello;
   private boolean hasWaitingCalls;
   private long millisSincePong;
 
-  /** {@code waitingHello} is null if the node serves already. */
-  SocketHold(WebSocketWriter writer, ClientFrame.@Nullable Hello waitingHello) {
+  /** {@code isServing} is whether the node opens the session at once. */
+  SocketHold(WebSocketWriter writer, ClientFrame.Hello hello, boolean isServing) {
     this.writer = writer;
-    this.waitingHello = waitingHello;
-    sendPong();
+    waitingHello = isServing ? null : hello;
+    isLibrary = hello.socketId() != 0;
+    if (!isEnded()) {
+      sendPong();
+    }
+  }
+
+  boolean isEnded() {
+    return waitingHello == null && !absorbsPings();
+  }
+
+  boolean absorbsPings() {
+    return isLibrary && !writer.hasAnswered();
   }
 
   /** Returns the Hello that waits for the node's first incarnation, or null. */

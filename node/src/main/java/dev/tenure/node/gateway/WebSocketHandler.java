@@ -208,7 +208,7 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
    */
   private boolean isAwaitingAccessRule() {
     if (isHelloHeld()) {
-      return !(nextFrame instanceof ClientFrame.Ping);
+      return !(absorbsPings() && nextFrame instanceof ClientFrame.Ping);
     }
     return isAuthorizing || (!hasForwardedCall && authorization.isChecking() && isCall(nextFrame));
   }
@@ -237,7 +237,7 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
   }
 
   private void handleFrame(ClientFrame frame) {
-    if (hold != null && !writer.hasAnswered() && frame instanceof ClientFrame.Ping ping) {
+    if (hold != null && hold.absorbsPings() && frame instanceof ClientFrame.Ping ping) {
       hold.recordPing(ping);
       bridge.countMessage();
       if (ping.hasWaitingCalls()) {
@@ -292,7 +292,7 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
     }
     if (decision == SocketAdmission.Decision.HOLD) {
       connection.context.events.recordEvent("socket_held_at_start");
-      hold = new SocketHold(writer, admission.isServing() ? null : hello);
+      hold = new SocketHold(writer, hello, admission.isServing());
     }
     if (isHelloHeld()) {
       shard.heldSockets.add(this);
@@ -303,6 +303,10 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
 
   private boolean isHelloHeld() {
     return hold != null && hold.hasWaitingHello();
+  }
+
+  private boolean absorbsPings() {
+    return hold != null && hold.absorbsPings();
   }
 
   boolean hasWaitingCalls() {
@@ -324,7 +328,7 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
 
   private void advanceHold(SocketHold current, long elapsedMillis) {
     SocketAdmission admission = connection.context.admission;
-    if (writer.hasAnswered() || isEnding()) {
+    if (current.isEnded() || isEnding()) {
       hold = null;
     } else if (admission.isHolding() || (isHelloHeld() && admission.isServing())) {
       current.advanceTime(elapsedMillis);

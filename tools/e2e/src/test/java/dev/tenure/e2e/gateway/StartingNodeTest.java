@@ -2,6 +2,7 @@ package dev.tenure.e2e.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.api.Position;
 import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -32,9 +34,11 @@ final class StartingNodeTest {
       startWithoutBucketWrites(cluster, node);
       Polling.waitUntil("the node holds sockets", TIMEOUT, () -> requestUpgrade(node) == 101);
 
-      try (RawConnection own = RawConnection.openSession(node, TARGET, "");
+      try (RawConnection own = RawConnection.openWebSocket(node, TARGET, RawConnection.FRAMED);
+          RawConnection minimal = RawConnection.openSession(node, TARGET, "");
           RawConnection other = RawConnection.openSession(node, "/objects/echo/b", "")) {
-        own.writeFrames(new ClientFrame.Ping(7, true));
+        own.writeFrames(createLibraryHello(), new ClientFrame.Ping(7, true));
+        minimal.writeFrames(new ClientFrame.Ping(9));
         HostError refusal = other.readFrame(ServerFrame.Close.class).error();
         assertThat(refusal.code()).isEqualTo("unavailable");
         assertThat(refusal.retryAfterMillis()).isBetween(500L, 1000L);
@@ -48,6 +52,11 @@ final class StartingNodeTest {
         assertThat(own.readFrame(ServerFrame.Confirm.class).number()).isEqualTo(1);
         own.writeFrames(new ClientFrame.Ping(8));
         assertThat(own.readFrame(ServerFrame.Pong.class).id()).isEqualTo(8);
+        long pongId;
+        do {
+          pongId = minimal.readFrame(ServerFrame.Pong.class).id();
+        } while (pongId == 0);
+        assertThat(pongId).isEqualTo(9);
       }
       Polling.waitUntil(
           "both starts have logged their phases",
@@ -75,6 +84,11 @@ final class StartingNodeTest {
 
       assertThat(requestUpgrade(node)).isEqualTo(503);
     }
+  }
+
+  private static ClientFrame.Hello createLibraryHello() {
+    return new ClientFrame.Hello(
+        "library", "", Position.START, 0, 0, List.of(), "", false, true, 0, true, 1, false);
   }
 
   private LocalCluster startCluster(int nodeCount) throws IOException {
