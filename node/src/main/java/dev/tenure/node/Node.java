@@ -36,6 +36,7 @@ import dev.tenure.node.config.NodeConfig;
 import dev.tenure.node.gateway.Gateway;
 import dev.tenure.node.gateway.SocketHints;
 import dev.tenure.node.heap.MemoryMonitor;
+import dev.tenure.node.loop.CompilerPriority;
 import dev.tenure.node.probe.BucketOrigin;
 import dev.tenure.node.script.Bundle;
 import dev.tenure.node.script.ScriptApplication;
@@ -213,6 +214,9 @@ public final class Node implements AdminBackend {
             result -> {
               if (result != TakeoverCheck.Result.TAKEN_OVER) {
                 gateway.beginHolding();
+              }
+              if (result == TakeoverCheck.Result.LOG_OPEN) {
+                CompilerPriority.startLowering();
               }
             })
         .copy()

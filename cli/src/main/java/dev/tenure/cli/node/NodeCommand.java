@@ -6,7 +6,6 @@ import dev.tenure.node.config.NodeConfig;
 import dev.tenure.node.config.NodeOptions;
 import dev.tenure.node.config.OptionSources;
 import dev.tenure.node.heap.HeapSizer;
-import dev.tenure.node.loop.CompilerPriority;
 import dev.tenure.node.transport.AddressSpaceHolder;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -50,10 +49,8 @@ public final class NodeCommand implements Callable<Integer> {
       Thread.ofPlatform().daemon().start(AddressSpaceHolder::start);
     }
     HeapSizer.start();
-    if (node.isRecoveringUnderLoad()) {
-      // The recovery needs the CPU, and runs the code that the warm-up would.
-      CompilerPriority.startLowering();
-    } else {
+    // A recovery needs the CPU, and runs the code that the warm-up would.
+    if (!node.isRecoveringUnderLoad()) {
       WarmUp.startIfAffordable();
     }
     // Without the halt, the exit code after a signal would not tell a clean shutdown.

@@ -34,7 +34,7 @@ public record GatewayConfig(
   public static GatewayConfig createDefault(InetSocketAddress listen) {
     return new GatewayConfig(
         listen,
-        Math.clamp(Runtime.getRuntime().availableProcessors() * 3 / 8, 1, 4),
+        Math.clamp((Runtime.getRuntime().availableProcessors() * 3 + 4) / 8, 1, 4),
         List.of(),
         false,
         null,

@@ -2,9 +2,12 @@ package dev.tenure.node.gateway;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.FleetSize;
+import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -23,10 +26,18 @@ final class SocketAdmission {
   /** How long the first nodes that serve leave the other sockets to nodes that are starting. */
   static final Duration FLEET_TIMEOUT = Duration.ofSeconds(5);
 
+  /** The longest backoff of the Java library. */
+  static final Duration CLIENT_ROUND = Duration.ofSeconds(2);
+
+  /** How long a node that serves leaves the other sockets to their nodes at most. */
+  static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(10);
+
   /** Two of these and the client's own backoff pass before it tries its preferred node again. */
   private static final long MIN_RETRY_AFTER_MILLIS = 500;
 
   private static final long MAX_RETRY_AFTER_MILLIS = 1000;
+
+  static final int MAX_DELAY_FACTOR = 3;
 
   enum Decision {
     ADMIT,
@@ -44,8 +55,10 @@ final class SocketAdmission {
   private final SlowStart slowStart;
   private final @Nullable SocketHints hints;
   private final LongSupplier nanoClock;
+  private final Set<Integer> returnedIndexes = ConcurrentHashMap.newKeySet();
   private volatile long holdDeadlineNanos;
-  private long fleetDeadlineNanos;
+  private volatile long lastReturnNanos;
+  private long servingSinceNanos;
   private volatile boolean isServing;
   private volatile boolean admitsOtherObjects;
 
@@ -58,22 +71,44 @@ final class SocketAdmission {
 
   /** No other node has taken over from the previous process. */
   void beginHolding() {
-    holdDeadlineNanos = nanoClock.getAsLong() + HOLD_TIMEOUT.toNanos();
+    lastReturnNanos = nanoClock.getAsLong();
+    holdDeadlineNanos = lastReturnNanos + HOLD_TIMEOUT.toNanos();
   }
 
   /** The first incarnation has joined the cluster. */
   void beginServing() {
-    fleetDeadlineNanos = nanoClock.getAsLong() + FLEET_TIMEOUT.toNanos();
+    servingSinceNanos = nanoClock.getAsLong();
     isServing = true;
   }
 
-  /** Follows {@link #beginServing} on its thread. Returns whether it needs a further call. */
+  /**
+   * Follows {@link #beginServing} on its thread, and returns whether it needs a further call. While
+   * this node's own clients are still arriving, so are those of the others.
+   */
   boolean updateFleetSize(FleetSize fleet) {
+    long nowNanos = nanoClock.getAsLong();
+    long servingNanos = nowNanos - servingSinceNanos;
+    boolean haveNodesReturned =
+        fleet.areTwoThirdsServing() || servingNanos >= FLEET_TIMEOUT.toNanos();
+    boolean haveClientsReturned =
+        nowNanos - lastReturnNanos >= CLIENT_ROUND.toNanos()
+            || servingNanos >= CLIENT_TIMEOUT.toNanos();
     admitsOtherObjects =
-        !isHolding()
-            || fleet.areTwoThirdsServing()
-            || nanoClock.getAsLong() - fleetDeadlineNanos >= 0;
+        !isHolding() || fleet.listedCount() <= 1 || (haveNodesReturned && haveClientsReturned);
     return !admitsOtherObjects;
+  }
+
+  /** Whether the object had sockets on the previous process. */
+  private boolean isOwnObject(ObjectId objectId) {
+    return hints != null && hints.findObject(objectId) >= 0;
+  }
+
+  private boolean recordOwnSocket(ObjectId objectId) {
+    int index = hints == null ? -1 : hints.findObject(objectId);
+    if (index >= 0 && !admitsOtherObjects && returnedIndexes.add(index)) {
+      lastReturnNanos = nanoClock.getAsLong();
+    }
+    return index >= 0;
   }
 
   boolean isHolding() {
@@ -90,7 +125,7 @@ final class SocketAdmission {
     if (isFramed && !isServing && !mayWait) {
       return Decision.REFUSE;
     } else if (isMove
-        || (hints != null && hints.containsObject(objectId))
+        || recordOwnSocket(objectId)
         || ((admitsOtherObjects || !mayWait) && slowStart.tryAdmitSocket())) {
       return mayWait ? Decision.HOLD : Decision.ADMIT;
     }
@@ -104,9 +139,17 @@ final class SocketAdmission {
         : HostError.of(ErrorCode.UNAVAILABLE, "not ready: the node is starting; use another");
   }
 
-  HostError createDelayError() {
+  /** A hedge would get Ready before its primary socket's Welcome, and then stay here. */
+  boolean isMisplacedHedge(ObjectId objectId, ClientFrame.Hello hello) {
+    return hello.isStandby() && !isOwnObject(objectId);
+  }
+
+  /** The delay grows with the client's {@code attemptNumber}, which also counts its hedges. */
+  HostError createDelayError(int attemptNumber) {
     return createRefusal()
         .withRetryAfterMillis(
-            ThreadLocalRandom.current().nextLong(MIN_RETRY_AFTER_MILLIS, MAX_RETRY_AFTER_MILLIS));
+            Math.clamp(attemptNumber, 1, MAX_DELAY_FACTOR)
+                * ThreadLocalRandom.current()
+                    .nextLong(MIN_RETRY_AFTER_MILLIS, MAX_RETRY_AFTER_MILLIS));
   }
 }

@@ -62,8 +62,9 @@ public final class SocketHints {
     return diskId;
   }
 
-  boolean containsObject(ObjectId objectId) {
-    return Arrays.binarySearch(hashes, computeHash(objectId)) >= 0;
+  /** Returns the object's index, or a negative number if it had no socket. */
+  int findObject(ObjectId objectId) {
+    return Arrays.binarySearch(hashes, computeHash(objectId));
   }
 
   private static long computeHash(ObjectId objectId) {

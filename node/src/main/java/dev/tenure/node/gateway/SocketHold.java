@@ -30,9 +30,6 @@ final class SocketHold {
     this.writer = writer;
     waitingHello = isServing ? null : hello;
     isLibrary = hello.socketId() != 0;
-    if (!isEnded()) {
-      sendPong();
-    }
   }
 
   boolean isEnded() {
@@ -55,6 +52,10 @@ final class SocketHold {
   }
 
   void recordPing(ClientFrame.Ping ping) {
+    // Any other message ends the effect of a Pong.
+    if (writer.pollQueuedWindow()) {
+      sendPong();
+    }
     hasWaitingCalls |= ping.hasWaitingCalls();
   }
 

@@ -1,6 +1,7 @@
 package dev.tenure.node.gateway;
 
 import dev.tenure.api.Codec;
+import dev.tenure.api.ObjectId;
 import dev.tenure.api.Principal;
 import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.PlainMessage;
@@ -37,6 +38,7 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
 
   private final ClientConnection connection;
   private final GatewayShard shard;
+  private final ObjectId objectId;
   private final boolean isFramed;
   private final WebSocketReader reader;
   private final WebSocketWriter writer;
@@ -75,6 +77,7 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
       int maxMessageBytes,
       SocketAdmission.Decision decision) {
     this.decision = decision;
+    objectId = request.objectId();
     this.connection = connection;
     this.shard = shard;
     this.isFramed = isFramed;
@@ -85,8 +88,19 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
     authorization = new SocketAuthorization(connection, request, this::fail, this::resumeFirstCall);
   }
 
-  void handleHandshakeWritten() {
+  void handleHandshakeWritten(int attemptNumber) {
     writer.handleHandshakeWritten();
+    // Neither waits for the Hello, because the libraries allow its answer only three round trips.
+    if (decision == SocketAdmission.Decision.DELAY) {
+      delayClient(attemptNumber);
+    } else if (decision == SocketAdmission.Decision.HOLD) {
+      writer.sendFrameWithoutSession(new ServerFrame.Pong(0));
+    }
+  }
+
+  private void delayClient(int attemptNumber) {
+    connection.context.events.recordEvent("socket_delayed_at_start");
+    fail(connection.context.admission.createDelayError(attemptNumber));
   }
 
   void enableSplitFrames() {
@@ -279,9 +293,8 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
 
   private void handleHello(ClientFrame.Hello hello) {
     SocketAdmission admission = connection.context.admission;
-    if (decision == SocketAdmission.Decision.DELAY) {
-      connection.context.events.recordEvent("socket_delayed_at_start");
-      fail(admission.createDelayError());
+    if (decision == SocketAdmission.Decision.HOLD && admission.isMisplacedHedge(objectId, hello)) {
+      delayClient(SocketAdmission.MAX_DELAY_FACTOR);
       return;
     }
     try {

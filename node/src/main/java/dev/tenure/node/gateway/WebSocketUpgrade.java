@@ -24,11 +24,15 @@ import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A validated WebSocket handshake. Thread: the connection's. */
 final class WebSocketUpgrade {
   private static final String RESERVED_SUBPROTOCOL_PREFIX = "tenure.";
+  private static final Pattern ATTEMPT_OFFER =
+      Pattern.compile(Pattern.quote(ClientFrame.ATTEMPT_OFFER_PREFIX) + "([0-9]{1,9})");
   static final String WEBSOCKET_VERSION = "13";
 
   private final ClientConnection connection;
@@ -98,6 +102,17 @@ final class WebSocketUpgrade {
     return offers.isEmpty() ? null : offers.getFirst();
   }
 
+  /** Returns the N of the offer {@code tenure.attempt-N}, or 0. */
+  private int findAttemptNumber() {
+    for (String offer : offers) {
+      Matcher matcher = ATTEMPT_OFFER.matcher(offer);
+      if (matcher.matches()) {
+        return Integer.parseInt(matcher.group(1));
+      }
+    }
+    return 0;
+  }
+
   boolean isFramed() {
     return ClientFrame.SUBPROTOCOL.equals(subprotocol);
   }
@@ -142,7 +157,7 @@ final class WebSocketUpgrade {
     var _ =
         handshake.addListener(
             written -> {
-              handler.handleHandshakeWritten();
+              handler.handleHandshakeWritten(findAttemptNumber());
               if (!written.isSuccess()) {
                 connection.closeAfterException(written.cause());
               } else if (scriptResponse != null

@@ -80,6 +80,7 @@ final class WebSocketWriter implements OutputSocket {
   private boolean isClosing;
   private boolean splitsFrames;
   private boolean hasAnswered;
+  private boolean hasQueuedWindow;
 
   /** {@code onWritable} runs when a chunk that the kernel did not take at once has left. */
   WebSocketWriter(ClientConnection connection, GatewayShard shard, Runnable onWritable) {
@@ -113,7 +114,14 @@ final class WebSocketWriter implements OutputSocket {
     splitsFrames = true;
   }
 
-  /** Whether the session has sent any frame but a Pong. */
+  /** Whether the session has sent a Window since the last call. */
+  boolean pollQueuedWindow() {
+    boolean result = hasQueuedWindow;
+    hasQueuedWindow = false;
+    return result;
+  }
+
+  /** Whether the session has sent any frame but a Pong or a Window. */
   boolean hasAnswered() {
     return hasAnswered;
   }
@@ -134,7 +142,9 @@ final class WebSocketWriter implements OutputSocket {
       messages.setSplitFrames(splitsFrames);
     }
     messages.add(frame);
-    hasAnswered |= frame.getType() != ServerFrameCodec.PONG;
+    boolean isWindow = frame.getType() == ServerFrameCodec.WINDOW;
+    hasQueuedWindow |= isWindow;
+    hasAnswered |= !isWindow && frame.getType() != ServerFrameCodec.PONG;
     countBacklog();
     if (countedBytes > MAX_UNCHARGED_BYTES) {
       isClosing = true;

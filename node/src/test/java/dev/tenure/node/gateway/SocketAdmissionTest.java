@@ -66,11 +66,35 @@ final class SocketAdmissionTest {
   void admitsOtherSocketsOnceTwoThirdsOfTheFleetServe() {
     admission.beginHolding();
     admission.beginServing();
+    nowNanos += SocketAdmission.CLIENT_ROUND.toNanos();
 
     assertThat(admission.updateFleetSize(new FleetSize(60, 39))).isTrue();
     assertThat(decideSocket(OTHER_ID)).isEqualTo(Decision.DELAY);
     assertThat(admission.updateFleetSize(new FleetSize(60, 40))).isFalse();
     assertThat(decideSocket(OTHER_ID)).isEqualTo(Decision.HOLD);
+  }
+
+  @Test
+  void delaysOtherSocketsWhileItsOwnReturnUntilTheTimeout() {
+    admission.beginHolding();
+    admission.beginServing();
+    var fleet = new FleetSize(60, 60);
+
+    for (int index = 0; nowNanos < SocketAdmission.CLIENT_TIMEOUT.toNanos(); index++) {
+      decideSocket(OWN_IDS.get(index));
+      assertThat(admission.updateFleetSize(fleet)).isTrue();
+      nowNanos += SocketAdmission.CLIENT_ROUND.toNanos() / 2;
+    }
+
+    assertThat(admission.updateFleetSize(fleet)).isFalse();
+  }
+
+  @Test
+  void onlyNodeAdmitsOtherSocketsAtOnce() {
+    admission.beginHolding();
+    admission.beginServing();
+
+    assertThat(admission.updateFleetSize(new FleetSize(1, 1))).isFalse();
   }
 
   @Test

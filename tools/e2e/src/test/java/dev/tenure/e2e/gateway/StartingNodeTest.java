@@ -36,12 +36,14 @@ final class StartingNodeTest {
 
       try (RawConnection own = RawConnection.openWebSocket(node, TARGET, RawConnection.FRAMED);
           RawConnection minimal = RawConnection.openSession(node, TARGET, "");
-          RawConnection other = RawConnection.openSession(node, "/objects/echo/b", "")) {
+          RawConnection other =
+              RawConnection.openWebSocket(
+                  node, "/objects/echo/b", RawConnection.FRAMED + ", tenure.attempt-2")) {
         own.writeFrames(createLibraryHello(), new ClientFrame.Ping(7, true));
         minimal.writeFrames(new ClientFrame.Ping(9));
         HostError refusal = other.readFrame(ServerFrame.Close.class).error();
         assertThat(refusal.code()).isEqualTo("unavailable");
-        assertThat(refusal.retryAfterMillis()).isBetween(500L, 1000L);
+        assertThat(refusal.retryAfterMillis()).isBetween(1000L, 2000L);
         assertThat(own.readFrame(ServerFrame.Pong.class).id()).isZero();
         assertThat(own.readFrame(ServerFrame.Pong.class).id()).isZero();
         assertThat(RawConnection.fetch(node, "GET /ready", "").status()).isEqualTo(503);
