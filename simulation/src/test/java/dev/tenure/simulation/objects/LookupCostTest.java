@@ -90,6 +90,30 @@ class LookupCostTest {
   }
 
   @Test
+  void fetchesATailAgainIfItsWindowCannotGrow() {
+    var notes = new NoteFleet(3);
+    ObjectId id = NoteFleet.getId(0);
+    List<String> keys = List.of("a", "b", "c", "d", "e");
+    keys.forEach(key -> notes.put(id, key, key.repeat(400_000)));
+    notes.findOwner(id).kill();
+    notes.submit(id, "GET", "a", "", null, _ -> {});
+    List<MemoryBudget> budgets =
+        notes.fleet.getReadyNodes().stream()
+            .map(node -> node.getCore().getShard(id).getContext().memory().getBudget())
+            .toList();
+    notes.waitUntil(
+        "the first window is reserved",
+        () -> budgets.stream().anyMatch(budget -> budget.getUsedBytes(MemoryPurpose.TAIL) > 0));
+
+    budgets.forEach(budget -> budget.addBytes(MemoryPurpose.TAIL, budget.getLimitBytes()));
+    notes.waitUntil("the fetch restarts", () -> notes.getEventCount("tail_fetch_restarted") > 0);
+    budgets.forEach(budget -> budget.addBytes(MemoryPurpose.TAIL, -budget.getLimitBytes()));
+
+    keys.forEach(key -> assertThat(notes.get(id, key)).isEqualTo(key.repeat(400_000)));
+    assertThat(notes.getEventCount("tail_window_uploaded")).isZero();
+  }
+
+  @Test
   void loadsAStateOnlyOnItsOwnDiskAfterARestartOfAllNodes() {
     var notes = new NoteFleet(4);
     List<SimulatedClient> clients = openSockets(notes, OBJECT_COUNT, _ -> true);
