@@ -58,10 +58,13 @@ final class GatewayShard {
     Map<Boolean, List<WebSocketHandler>> socketsByUrgency =
         heldSockets.stream().collect(Collectors.partitioningBy(WebSocketHandler::hasWaitingCalls));
     heldSockets.clear();
-    SlicedVisit.forEach(
+    // No object runs yet. Once they do, each slice waits for a long iteration.
+    SlicedVisit.start(
         loop,
-        Stream.of(true, false).map(socketsByUrgency::get).flatMap(List::stream).toList(),
-        WebSocketHandler::releaseHello);
+        SlicedVisit.Pace.SCAN,
+        Stream.of(true, false).map(socketsByUrgency::get).flatMap(List::stream).iterator(),
+        WebSocketHandler::releaseHello,
+        () -> {});
   }
 
   boolean hasRouter() {
