@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
+import dev.tenure.core.bucket.Envelope;
 import dev.tenure.core.log.journal.CopyStore;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.object.ownership.ActivationConfig;
 import dev.tenure.core.session.endpoint.InvocationResult;
+import dev.tenure.simulation.fleet.DataDirectory;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.fleet.SimulationConfigs;
 import dev.tenure.simulation.port.Volume;
+import dev.tenure.wire.ByteReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -165,6 +168,24 @@ class LongLogScenarioTest {
   }
 
   @Test
+  void summaryOmitsAJournalFileWithAFailedWrite() {
+    NoteFleet notes = writeLongLogs(1);
+    DataDirectory directory = notes.fleet.getNodes().getFirst().getDirectory();
+    writeRounds(notes, 1);
+    String failedName = directory.getJournal().getSyncedExtents().getLast().fileName();
+    directory.getJournal().failedSyncRate = 1;
+    notes.put(NoteFleet.getId(0), "key", "");
+    directory.getJournal().clearFaults();
+
+    writeRounds(notes, 12);
+
+    List<String> names = directory.getJournal().listFiles().stream().sorted().toList();
+    String laterName = names.get(names.indexOf(failedName) + 3);
+    assertThat(notes.getEventCount("journal_write_failed")).isPositive();
+    assertThat(listSummarizedFiles(directory)).contains(laterName).doesNotContain(failedName);
+  }
+
+  @Test
   void restartSurvivesDamageInTheJournalFilesThatItSkips() {
     NoteFleet notes = writeLongLogs(1);
     SimulatedNode node = notes.fleet.getNodes().getFirst();
@@ -280,6 +301,19 @@ class LongLogScenarioTest {
         notes.fleet.runFor(Duration.ofMillis(50));
       }
     }
+  }
+
+  private static List<String> listSummarizedFiles(DataDirectory directory) {
+    String name = "journal-summary";
+    ByteReader reader =
+        new Envelope("journal summary", "TNJS", 1 << 20)
+            .unwrap(name, directory.getImages().copyFiles().get(name));
+    var fileNames = new ArrayList<String>();
+    while (reader.hasRemaining()) {
+      fileNames.add(reader.readString());
+      reader.skip(reader.readLength());
+    }
+    return fileNames;
   }
 
   private static String createValue(ObjectId id) {

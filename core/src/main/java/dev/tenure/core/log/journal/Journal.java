@@ -270,6 +270,7 @@ final class Journal {
           writing = false;
           bufferMemory.release();
           if (result instanceof Disk.Failure<?> failure) {
+            file.recordFailedWrite();
             retireCurrentFile();
             handleFailure(failure);
           } else {

@@ -15,6 +15,7 @@ public final class JournalFile {
   private int extentCount;
   private boolean reusable;
   private boolean hasEvictedEntries;
+  private boolean hasFailedWrite;
 
   /** {@code salt} is random and starts each frame, so that stored data cannot pass for a frame. */
   public JournalFile(long number, long salt) {
@@ -50,6 +51,15 @@ public final class JournalFile {
 
   void recordEviction() {
     hasEvictedEntries = true;
+  }
+
+  /** Whether the file may hold a frame that no extent of this process describes. */
+  boolean hasFailedWrite() {
+    return hasFailedWrite;
+  }
+
+  void recordFailedWrite() {
+    hasFailedWrite = true;
   }
 
   long getNumber() {

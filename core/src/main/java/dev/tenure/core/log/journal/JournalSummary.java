@@ -22,7 +22,8 @@ import org.slf4j.LoggerFactory;
  * need not read those files. It is a cache: a file that it does not list is read.
  *
  * <p>Invariant: it lists only retired files, which get no further extent, and with every extent
- * that a copy still needs. Thread: the log's loop.
+ * that a copy still needs. It omits a file with a failed write, whose entries a later process may
+ * read and count as synced. Thread: the log's loop.
  */
 final class JournalSummary {
   private static final Logger LOGGER = LoggerFactory.getLogger(JournalSummary.class);
@@ -82,7 +83,8 @@ final class JournalSummary {
     encodedByFile.keySet().removeIf(JournalFile::isObsolete);
     List<JournalFile> added =
         retiredFiles.stream()
-            .filter(file -> file.hasEvictedEntries() && !file.isObsolete())
+            .filter(
+                file -> file.hasEvictedEntries() && !file.isObsolete() && !file.hasFailedWrite())
             .filter(file -> !encodedByFile.containsKey(file))
             .limit(MAX_FILES_PER_PASS)
             .toList();
