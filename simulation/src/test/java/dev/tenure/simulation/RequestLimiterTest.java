@@ -111,6 +111,17 @@ class RequestLimiterTest {
   }
 
   @Test
+  void pacesLargeBackgroundRequestsWhileForegroundRequestsWait() {
+    Node node = startNodesOnLimitedStore(1).getFirst();
+    AtomicInteger foregroundCount = node.startReads(Priority.FOREGROUND, 5000, 0);
+    AtomicInteger backgroundCount = node.startReads(Priority.BACKGROUND, 5000, STATE_BYTES);
+
+    Duration duration = measureTime(foregroundCount, 4500);
+
+    assertThat(backgroundCount.get()).isBetween(10, 2 * (int) duration.toSeconds() + 2);
+  }
+
+  @Test
   void raisesThePriorityOfAWaitingRequest() {
     Node node = startNodesOnLimitedStore(1).getFirst();
     node.startReads(Priority.FOREGROUND, 5000, 0);

@@ -32,6 +32,8 @@ public final class RequestLimiter {
   private static final CongestionWindow.Settings BACKGROUND_SETTINGS =
       new CongestionWindow.Settings(TimeUnit.MILLISECONDS.toNanos(40), 1, 32, 1, 25, 4);
 
+  private static final long MAX_BACKGROUND_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   /** After this many urgent requests in a row, another foreground request is next. */
   private static final int MAX_URGENT_RUN_LENGTH = 7;
 
@@ -63,6 +65,10 @@ public final class RequestLimiter {
   private long lastWriteStartNanos;
   private long congestedUntilNanos;
   private long expeditedUntilNanos;
+
+  /** While foreground requests wait, the next background request starts no earlier. */
+  private long nextBackgroundNanos;
+
   private boolean hasOutageTimer;
 
   public RequestLimiter(Bucket bucket, long nowNanos) {
@@ -82,6 +88,7 @@ public final class RequestLimiter {
     lastWriteStartNanos = nowNanos;
     congestedUntilNanos = nowNanos;
     expeditedUntilNanos = nowNanos;
+    nextBackgroundNanos = nowNanos;
   }
 
   BucketProgress getProgress(boolean isWrite) {
@@ -276,10 +283,10 @@ public final class RequestLimiter {
       case URGENT, FOREGROUND ->
           inFlightCount < MAX_IN_FLIGHT_COUNT && foreground.hasRoom(nowNanos);
       case BACKGROUND ->
-          background.isEmpty()
-              || (inFlightCount < MAX_IN_FLIGHT_COUNT
-                  && foregroundWaitingCount == 0
-                  && background.hasRoom(nowNanos));
+          foregroundWaitingCount > 0
+              ? background.isEmpty() && nowNanos - nextBackgroundNanos >= 0
+              : background.isEmpty()
+                  || (inFlightCount < MAX_IN_FLIGHT_COUNT && background.hasRoom(nowNanos));
     };
   }
 
@@ -316,6 +323,12 @@ public final class RequestLimiter {
       queue.nextOutageWriteNanos = nowNanos + getBodyCost(ticket.byteCount) * OUTAGE_INTERVAL_NANOS;
     } else {
       lastReadStartNanos = nowNanos;
+    }
+    if (queue.priority == Priority.BACKGROUND) {
+      long costNanos =
+          TimeUnit.SECONDS.toNanos(getCost(ticket.isWrite, ticket.byteCount))
+              / BACKGROUND_SETTINGS.minRate();
+      nextBackgroundNanos = nowNanos + Math.min(costNanos, MAX_BACKGROUND_PAUSE_NANOS);
     }
     if (isForeground(ticket)) {
       urgentRunLength =
