@@ -6,6 +6,7 @@ import dev.tenure.core.port.Scheduler;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -20,7 +21,13 @@ public final class RequestStalls {
   /** A route that drops large packets fails a body of this size. */
   public static final int SMALL_BODY_BYTES = 16 << 10;
 
-  private static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long MIN_OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long MAX_OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A request is overdue after this many mean latencies, so a queue starts few stalls. */
+  private static final int OVERDUE_LATENCY_FACTOR = 4;
+
+  private static final int LATENCY_SAMPLE_COUNT = 8;
 
   /** The size of a large request explains its failure only if small ones worked for this long. */
   private static final long SMALL_FAILURE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -58,6 +65,7 @@ public final class RequestStalls {
   }
 
   private final ConcurrentHashMap<Kind, Stall> stalls = new ConcurrentHashMap<>();
+  private final AtomicLong meanLatencyNanos = new AtomicLong();
   private volatile long lastSmallFailureNanos;
 
   public RequestStalls(long nowNanos) {
@@ -73,7 +81,10 @@ public final class RequestStalls {
     long startNanos = loop.getMonotonicNanos();
     boolean isLarge = uploadBytes > SMALL_BODY_BYTES;
     Runnable recordDelay = () -> recordDelay(loop, method, key, uploadBytes);
-    Cancellable timer = loop.schedule(OVERDUE_NANOS, recordDelay);
+    long overdueNanos =
+        Math.clamp(
+            OVERDUE_LATENCY_FACTOR * meanLatencyNanos.get(), MIN_OVERDUE_NANOS, MAX_OVERDUE_NANOS);
+    Cancellable timer = loop.schedule(overdueNanos, recordDelay);
     return result -> {
       timer.cancel();
       if (result instanceof Bucket.Failure) {
@@ -86,6 +97,10 @@ public final class RequestStalls {
         endStall(method, key, bodyBytes);
         if (isLarge) {
           endStall(Kind.LARGE_PUT, key, bodyBytes);
+        } else if (bodyBytes <= SMALL_BODY_BYTES) {
+          long latencyNanos = loop.getMonotonicNanos() - startNanos;
+          meanLatencyNanos.updateAndGet(
+              mean -> mean + (latencyNanos - mean) / LATENCY_SAMPLE_COUNT);
         }
       }
       callback.accept(result);
