@@ -34,8 +34,7 @@ class OutageEndScenarioTest {
     Count failed = outage.sumUsage("");
 
     // The outage lasts twice as long.
-    assertThat(failed.requestCount() - outage.sumUsage("probe").requestCount())
-        .isLessThan(2 * steady.requestCount());
+    assertThat(failed.requestCount()).isLessThan(2 * steady.requestCount());
     assertThat(failed.byteCount()).isLessThan(steady.byteCount());
   }
 

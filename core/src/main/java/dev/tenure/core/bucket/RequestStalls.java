@@ -6,7 +6,7 @@ import dev.tenure.core.port.Scheduler;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -20,6 +20,8 @@ import java.util.stream.Stream;
 public final class RequestStalls {
   /** A route that drops large packets fails a body of this size. */
   public static final int SMALL_BODY_BYTES = 16 << 10;
+
+  public static final String PROBE_PREFIX = "probe/";
 
   private static final long MIN_OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long MAX_OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -65,7 +67,7 @@ public final class RequestStalls {
   }
 
   private final ConcurrentHashMap<Kind, Stall> stalls = new ConcurrentHashMap<>();
-  private final AtomicLong meanLatencyNanos = new AtomicLong();
+  private final AtomicLongArray meanLatencyNanos = new AtomicLongArray(Kind.values().length);
   private volatile long lastSmallFailureNanos;
 
   public RequestStalls(long nowNanos) {
@@ -80,16 +82,18 @@ public final class RequestStalls {
       Scheduler loop, Kind method, String key, int uploadBytes, Consumer<T> callback) {
     long startNanos = loop.getMonotonicNanos();
     boolean isLarge = uploadBytes > SMALL_BODY_BYTES;
-    Runnable recordDelay = () -> recordDelay(loop, method, key, uploadBytes);
+    // The size of a body that has not arrived is unknown.
+    int stalledBytes = method == Kind.GET ? SMALL_BODY_BYTES : Math.min(uploadBytes, SMALL_BODY_BYTES);
     long overdueNanos =
         Math.clamp(
-            OVERDUE_LATENCY_FACTOR * meanLatencyNanos.get(), MIN_OVERDUE_NANOS, MAX_OVERDUE_NANOS);
-    Cancellable timer = loop.schedule(overdueNanos, recordDelay);
+            OVERDUE_LATENCY_FACTOR * meanLatencyNanos.get(method.ordinal()), MIN_OVERDUE_NANOS, MAX_OVERDUE_NANOS);
+    Cancellable timer = loop.schedule(overdueNanos, () -> recordDelay(loop, method, key, stalledBytes, isLarge));
     return result -> {
       timer.cancel();
-      if (result instanceof Bucket.Failure) {
-        recordDelay.run();
-        if (isLarge && startNanos - lastSmallFailureNanos >= SMALL_FAILURE_WINDOW_NANOS) {
+      if (result instanceof Bucket.Failure failure) {
+        // A store that throttles has got the request, so its size was no obstacle.
+        recordDelay(loop, method, key, failure.isThrottled() ? 0 : stalledBytes, isLarge);
+        if (isLarge && !failure.isThrottled() && startNanos - lastSmallFailureNanos >= SMALL_FAILURE_WINDOW_NANOS) {
           startStall(Kind.LARGE_PUT, key, uploadBytes);
         }
       } else {
@@ -99,7 +103,7 @@ public final class RequestStalls {
           endStall(Kind.LARGE_PUT, key, bodyBytes);
         } else if (bodyBytes <= SMALL_BODY_BYTES) {
           long latencyNanos = loop.getMonotonicNanos() - startNanos;
-          meanLatencyNanos.updateAndGet(
+          meanLatencyNanos.updateAndGet(method.ordinal(), 
               mean -> mean + (latencyNanos - mean) / LATENCY_SAMPLE_COUNT);
         }
       }
@@ -124,16 +128,15 @@ public final class RequestStalls {
     return nowNanos - lastSmallFailureNanos < SMALL_FAILURE_WINDOW_NANOS;
   }
 
-  private void recordDelay(Scheduler loop, Kind method, String key, int uploadBytes) {
-    if (uploadBytes <= SMALL_BODY_BYTES) {
+  private void recordDelay(Scheduler loop, Kind method, String key, int bodyBytes, boolean isLarge) {
+    if (!isLarge) {
       lastSmallFailureNanos = loop.getMonotonicNanos();
       stalls.remove(Kind.LARGE_PUT);
     }
-    // The size of a body that has not arrived is unknown.
-    startStall(
-        method,
-        key,
-        method == Kind.GET ? SMALL_BODY_BYTES : Math.min(uploadBytes, SMALL_BODY_BYTES));
+    // Most deletions of that prefix only clean up after the probe of another stall.
+    if (method != Kind.DELETE || !key.startsWith(PROBE_PREFIX)) {
+      startStall(method, key, bodyBytes);
+    }
   }
 
   private void startStall(Kind kind, String key, int bodyBytes) {

@@ -31,7 +31,7 @@ public record OverloadModel(int nodeCount, int boardsPerNode, double capacityFac
   /** A larger probe has the size of a request with user data. */
   private static final int MIN_PROBE_BYTES = 16 << 10;
 
-  int getBoardCount() {
+  public int getBoardCount() {
     return nodeCount * boardsPerNode;
   }
 

@@ -12,6 +12,7 @@ import dev.tenure.client.protocol.CallResult;
 import dev.tenure.client.protocol.SessionListener;
 import dev.tenure.simulation.actor.LibraryClient.Entry;
 import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.port.BucketCapacity;
 import dev.tenure.simulation.port.BucketFaults;
 import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.ClientFrame;
@@ -224,6 +225,46 @@ class SocketMoveTest {
 
     assertThat(listOwners()).isEqualTo(firstOwners);
     checkUndisrupted();
+  }
+
+  @Test
+  void returnsSocketsToTheirOwnersAfterARestartOfAllNodesThatAreCongested() {
+    objects.fleet.getNodes().forEach(node -> node.setCrowdedSocketShare(0));
+    connectUsers(Entry.URL_LIST);
+    List<SimulatedNode> firstOwners = listOwners();
+    users.forEach(user -> user.client.entry = Entry.FIRST_NODE);
+    for (SimulatedNode node : objects.fleet.getNodes()) {
+      node.kill();
+      node.getDirectory().getJournal().maxLatencyMillis = 400;
+      node.start();
+    }
+    objects.waitUntil(
+        "all sockets are attached",
+        () ->
+            users.stream().noneMatch(user -> user.client.listOpenLinks().isEmpty())
+                && objects.getEventCount("object_inherited") == OBJECT_COUNT);
+
+    users.forEach(user -> user.client.entry = Entry.URL_LIST);
+    objects.runFor(Duration.ofSeconds(25));
+
+    assertThat(users).allMatch(this::isAtOwner);
+    assertThat(listOwners()).isEqualTo(firstOwners);
+  }
+
+  @Test
+  void movesNoObjectWhileTheBucketIsCongested() {
+    connectUsers(Entry.URL_LIST);
+    objects.fleet.getBucket().setCapacity(new BucketCapacity(objects.world, 1000, 30, 1e9));
+    for (int index = 0; index < 1000; index++) {
+      users.add(new User(getId(OBJECT_COUNT + index), Entry.URL_LIST));
+    }
+    objects.runFor(Duration.ofSeconds(5));
+
+    objects.fleet.addNode("zone-0");
+    objects.runFor(Duration.ofSeconds(30));
+
+    assertThat(objects.getEventCount("socket_moved")).isPositive();
+    assertThat(objects.getEventCount("object_handed_over")).isZero();
   }
 
   @Test

@@ -60,10 +60,27 @@ final class BucketHealth {
     final Stall stall;
     final Map<Peer, PeerProgress> peers = new HashMap<>();
     long ageTicks;
+    long lastProbeAge;
     long nextProbeAge;
 
     TrackedStall(Stall stall) {
       this.stall = stall;
+    }
+
+    void shortenInterval() {
+      if (!isLarge()) {
+        nextProbeAge = Math.min(nextProbeAge, lastProbeAge + INTERVAL_TICKS);
+      }
+    }
+
+    /** It stays below the lead that the peers need, so an idle node sees its repair in time. */
+    long getIntervalTicks(boolean hasWithdrawn) {
+      if (hasWithdrawn) {
+        return INTERVAL_TICKS;
+      } else if (isLarge()) {
+        return LARGE_INTERVAL_TICKS;
+      }
+      return ageTicks < YOUNG_STALL_TICKS ? STALL_TICKS : Math.min(ageTicks, MAX_LEAD_TICKS) / 2;
     }
 
     int getRequestedBytes() {
@@ -131,7 +148,10 @@ final class BucketHealth {
   void tick(long requestedBytes, int repairBytes) {
     tickCount++;
     List<Stall> current = requests.listStalls();
-    stalls.keySet().retainAll(current);
+    if (stalls.keySet().retainAll(current)) {
+      // The end of one stall is the first sign of the end of an outage.
+      stalls.values().forEach(TrackedStall::shortenInterval);
+    }
     if (tickCount >= nextStallTick) {
       current.forEach(stall -> stalls.computeIfAbsent(stall, TrackedStall::new));
     }
@@ -219,11 +239,8 @@ final class BucketHealth {
         || runningProbeCount >= (isLarge ? 1 : MAX_RUNNING_PROBE_COUNT)) {
       return;
     }
-    int intervalTicks = tracked.ageTicks < YOUNG_STALL_TICKS ? STALL_TICKS : INTERVAL_TICKS;
-    if (isLarge) {
-      intervalTicks = hasWithdrawn ? INTERVAL_TICKS : LARGE_INTERVAL_TICKS;
-    }
-    tracked.nextProbeAge = tracked.ageTicks + intervalTicks;
+    tracked.lastProbeAge = tracked.ageTicks;
+    tracked.nextProbeAge = tracked.ageTicks + tracked.getIntervalTicks(hasWithdrawn);
     int bodyBytes = tracked.stall.getBodyBytes();
     probe.probeKind(
         kind,

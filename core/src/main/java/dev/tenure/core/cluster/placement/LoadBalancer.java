@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * Runs a node's placement, one round per interval: it measures the shards, reports to the peers,
  * probes sockets for the nodes that are filling, and starts the moves of the {@link MovePlanner}.
  *
- * <p>Invariant: nothing moves to a congested node, and congestion at either end halves the pace. A
- * cluster that is overloaded as a whole therefore stays still. No move starts while the bucket is
+ * <p>Invariant: no object moves to a congested node, and congestion at either end halves the pace.
+ * A cluster that is overloaded as a whole therefore stays still. No move starts while the bucket is
  * congested or a failed node's log is not drained, because clients need the bucket's capacity then.
  *
  * <p>Thread: the log's loop, except where a method says otherwise.
@@ -54,6 +54,7 @@ public final class LoadBalancer {
   private final ImbalanceDetector overloadDetector;
   private final ImbalanceDetector idlePeerDetector;
   private final SweepSchedule sweeps = new SweepSchedule();
+  private final ReturnSchedule returns;
 
   /** Accepted load that the moving averages of the objects do not show yet. */
   private final ExpiringMap<ObjectId, Long> recentLoads;
@@ -90,6 +91,7 @@ public final class LoadBalancer {
         new LoadReport.Deployment(
             context.config().applicationVersion(), context.scheduler().getWallMillis());
     exchange = new LoadExchange(context, membership::getActiveMembers);
+    returns = new ReturnSchedule(config);
     overloadDetector = new ImbalanceDetector(config);
     idlePeerDetector = new ImbalanceDetector(config);
     fillState = new FillState(config);
@@ -245,6 +247,13 @@ public final class LoadBalancer {
             measurements.stream().mapToLong(Measurement::movedTotal).sum(),
             departedTotal);
     probeSockets(report, candidates, departedTotal);
+    SweepSchedule.Slice slice =
+        returns.advance(
+            sockets.stream().mapToInt(SocketMover.Status::forwardedGroupCount).sum(),
+            groupCount,
+            membership.hasUndrainedLog(MAX_RECOVERY_PAUSE));
+    socketMovers.forEach(
+        each -> each.send(mover -> mover.probeForwardedGroups(slice, config.reportInterval())));
 
     double minLoad =
         candidates.stream().mapToDouble(each -> each.report().load()).min().orElse(meanLoad);

@@ -144,10 +144,13 @@ public final class MovePlanner {
         || (!local.report().isSaturated() && object.sockets().localCount() > 0)) {
       return;
     }
+    // One idle node is no reason to level all the others.
+    double maxTargetLoad =
+        local.report().isOverloaded() ? meanLoad : meanLoad - config.getTolerance(meanLoad) / 4;
     // Moving within a zone keeps the state transfer off the links between zones.
     Predicate<Target> isInOtherZone = each -> !each.member.peer().zone().equals(local.zone());
     targets.values().stream()
-        .filter(target -> hasGain(object, target, meanLoad))
+        .filter(target -> target.load < maxTargetLoad && hasGain(object, target, meanLoad))
         .min(Comparator.comparing(isInOtherZone::test).thenComparingDouble(each -> each.load))
         .ifPresent(target -> addMove(object, target, false));
   }

@@ -95,6 +95,11 @@ public final class SocketCensus {
             && (betterCount == counts.total || stableNanos >= STRAGGLER_NANOS));
   }
 
+  /** Whether the object runs on this shard, and has a socket anywhere. */
+  boolean hasSockets(ObjectId objectId) {
+    return objects.containsKey(objectId);
+  }
+
   /** Returns how many of an object's sockets the process {@code gatewayId} holds. */
   int countSockets(ObjectId objectId, UUID gatewayId) {
     Counts counts = objects.get(objectId);

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * Asks the clients of one shard to move their sockets, and admits the sockets that move here.
@@ -37,11 +38,17 @@ public final class SocketMover {
    * This shard's sockets.
    *
    * @param groupCount the objects that have movable sockets here
+   * @param forwardedGroupCount those of them that run elsewhere
    * @param arrivedTotal the moving sockets that were admitted
    * @param departedTotal the connections that have moved away
    * @param isOverloaded whether the shard paces its clients
    */
-  record Status(int groupCount, long arrivedTotal, long departedTotal, boolean isOverloaded) {}
+  record Status(
+      int groupCount,
+      int forwardedGroupCount,
+      long arrivedTotal,
+      long departedTotal,
+      boolean isOverloaded) {}
 
   private static final long TICK_NANOS = Duration.ofMillis(20).toNanos();
   private static final int REQUESTS_PER_TICK = 16;
@@ -257,7 +264,9 @@ public final class SocketMover {
   }
 
   Status getStatus() {
-    return new Status(groups.size(), arrivedTotal, departedTotal, overloadSignal.getAsBoolean());
+    int forwardedCount = (int) groups.values().stream().filter(this::isForwarded).count();
+    return new Status(
+        groups.size(), forwardedCount, arrivedTotal, departedTotal, overloadSignal.getAsBoolean());
   }
 
   void setFilling(boolean isFilling) {
@@ -270,10 +279,30 @@ public final class SocketMover {
    */
   void probeGroups(SweepSchedule.Slice slice, Duration interval, boolean hasExcess) {
     ServerFrame.Move probe = hasExcess ? new ServerFrame.Move(ticket, false) : createProbe();
+    scheduleProbes(slice, interval, probe, _ -> true);
+  }
+
+  /** Like {@link #probeGroups}, for the groups whose objects run elsewhere. */
+  void probeForwardedGroups(SweepSchedule.Slice slice, Duration interval) {
+    scheduleProbes(slice, interval, createProbe(), this::isForwarded);
+  }
+
+  private boolean isForwarded(Group group) {
+    return !census.hasSockets(group.objectId);
+  }
+
+  private void scheduleProbes(
+      SweepSchedule.Slice slice,
+      Duration interval,
+      ServerFrame.Move probe,
+      Predicate<Group> filter) {
     sweepOrder
         .subMap(slice.start(), slice.end())
         .forEach(
             (key, group) -> {
+              if (!filter.test(group)) {
+                return;
+              }
               double share = (key - slice.start()) / (slice.end() - slice.start());
               context
                   .scheduler()

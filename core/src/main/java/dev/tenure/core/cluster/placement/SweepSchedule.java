@@ -6,8 +6,8 @@ import java.util.Set;
 /**
  * Decides how many of a node's socket groups are probed in each interval. A sweep probes each once.
  *
- * <p>Invariant: a sweep starts only while another node is filling, or this one has an excess.
- * Sweeps that move nothing become rarer, as for a node that no load balancer lists yet.
+ * <p>Invariant: {@link #advance} starts a sweep only while another node is filling, or this one has
+ * an excess. Sweeps that move nothing become rarer, as for a node that no load balancer lists yet.
  *
  * <p>Thread: the log's loop.
  */
@@ -37,14 +37,27 @@ final class SweepSchedule {
     knownUnevenNodes = unevenNodes;
     boolean isProductive = hasNewNode || departedTotal > departedTotalAtStart;
     if (hasNewNode
-        || (remainingShare < ROUNDING_ERROR
+        || (!isSweeping()
             && !unevenNodes.isEmpty()
             && (isProductive || ++pausedCount > pauseLength))) {
-      remainingShare = 1;
+      startSweep();
       departedTotalAtStart = departedTotal;
       pauseLength = isProductive ? 1 : Math.min(2 * pauseLength + 1, MAX_PAUSE_INTERVALS);
       pausedCount = 0;
     }
+    return takeSlice(groupCount, pace);
+  }
+
+  void startSweep() {
+    remainingShare = 1;
+  }
+
+  boolean isSweeping() {
+    return remainingShare >= ROUNDING_ERROR;
+  }
+
+  /** Continues the current sweep, if any, over {@code groupCount} groups. */
+  Slice takeSlice(int groupCount, double pace) {
     int probeCount =
         Math.clamp(
             Math.ceilDiv(groupCount, INTERVALS_PER_SWEEP),

@@ -77,6 +77,12 @@ class MovePlannerTest {
   }
 
   @Test
+  void movesObjectsForAnIdlePeerOnlyToANodeFarBelowTheMean() {
+    assertThat(countMoves(NO_SOCKETS, 1050, 950)).isZero();
+    assertThat(countMoves(NO_SOCKETS, 1400, 100)).isEqualTo(16);
+  }
+
+  @Test
   void movesNothingToOlderCode() {
     isOverloaded = true;
     peerDeployment = new LoadReport.Deployment("other", 1000);
