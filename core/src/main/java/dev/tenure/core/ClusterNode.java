@@ -542,7 +542,9 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
       health.announceResignation(log.getIncarnation());
       var resigned = new Member(log.getIncarnation(), context.localPeer());
       endIncarnation(log);
-      getRoles().recovery().handleResignation(resigned);
+      if (health.canReportToPeer()) {
+        getRoles().recovery().handleResignation(resigned);
+      }
       startIncarnation(createIncarnationId());
     }
   }

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  *
  * <p>Thread: any loop.
  */
+@SuppressWarnings("EnumOrdinal")
 public final class RequestStalls {
   /** A route that drops large packets fails a body of this size. */
   public static final int SMALL_BODY_BYTES = 16 << 10;
@@ -83,17 +84,25 @@ public final class RequestStalls {
     long startNanos = loop.getMonotonicNanos();
     boolean isLarge = uploadBytes > SMALL_BODY_BYTES;
     // The size of a body that has not arrived is unknown.
-    int stalledBytes = method == Kind.GET ? SMALL_BODY_BYTES : Math.min(uploadBytes, SMALL_BODY_BYTES);
+    int stalledBytes =
+        method == Kind.GET ? SMALL_BODY_BYTES : Math.min(uploadBytes, SMALL_BODY_BYTES);
     long overdueNanos =
         Math.clamp(
-            OVERDUE_LATENCY_FACTOR * meanLatencyNanos.get(method.ordinal()), MIN_OVERDUE_NANOS, MAX_OVERDUE_NANOS);
-    Cancellable timer = loop.schedule(overdueNanos, () -> recordDelay(loop, method, key, stalledBytes, isLarge));
+            OVERDUE_LATENCY_FACTOR * meanLatencyNanos.get(method.ordinal()),
+            MIN_OVERDUE_NANOS,
+            MAX_OVERDUE_NANOS);
+    Cancellable timer =
+        loop.schedule(overdueNanos, () -> recordDelay(loop, method, key, stalledBytes, isLarge));
     return result -> {
       timer.cancel();
       if (result instanceof Bucket.Failure failure) {
-        // A store that throttles has got the request, so its size was no obstacle.
-        recordDelay(loop, method, key, failure.isThrottled() ? 0 : stalledBytes, isLarge);
-        if (isLarge && !failure.isThrottled() && startNanos - lastSmallFailureNanos >= SMALL_FAILURE_WINDOW_NANOS) {
+        // A store that throttles has got the request, so its size was no obstacle. Another 503
+        // can be a proxy's.
+        boolean isThrottled = failure.status() == 429 || failure.reason().startsWith("SlowDown");
+        recordDelay(loop, method, key, isThrottled ? 0 : stalledBytes, isLarge);
+        if (isLarge
+            && !isThrottled
+            && startNanos - lastSmallFailureNanos >= SMALL_FAILURE_WINDOW_NANOS) {
           startStall(Kind.LARGE_PUT, key, uploadBytes);
         }
       } else {
@@ -103,8 +112,8 @@ public final class RequestStalls {
           endStall(Kind.LARGE_PUT, key, bodyBytes);
         } else if (bodyBytes <= SMALL_BODY_BYTES) {
           long latencyNanos = loop.getMonotonicNanos() - startNanos;
-          meanLatencyNanos.updateAndGet(method.ordinal(), 
-              mean -> mean + (latencyNanos - mean) / LATENCY_SAMPLE_COUNT);
+          meanLatencyNanos.updateAndGet(
+              method.ordinal(), mean -> mean + (latencyNanos - mean) / LATENCY_SAMPLE_COUNT);
         }
       }
       callback.accept(result);
@@ -128,7 +137,8 @@ public final class RequestStalls {
     return nowNanos - lastSmallFailureNanos < SMALL_FAILURE_WINDOW_NANOS;
   }
 
-  private void recordDelay(Scheduler loop, Kind method, String key, int bodyBytes, boolean isLarge) {
+  private void recordDelay(
+      Scheduler loop, Kind method, String key, int bodyBytes, boolean isLarge) {
     if (!isLarge) {
       lastSmallFailureNanos = loop.getMonotonicNanos();
       stalls.remove(Kind.LARGE_PUT);

@@ -65,6 +65,8 @@ final class BucketHealth {
 
     TrackedStall(Stall stall) {
       this.stall = stall;
+      // Under load, the next real answer ends most stalls.
+      nextProbeAge = isLarge() ? 0 : STALL_TICKS - 1;
     }
 
     void shortenInterval() {

@@ -60,7 +60,10 @@ final class BucketProbe {
   private final class Run {
     private final Bucket bucket = context.probeBucket();
     private final String key =
-        RequestStalls.PROBE_PREFIX + context.localPeer().diskId() + "/" + startedCount++ % KEY_COUNT;
+        RequestStalls.PROBE_PREFIX
+            + context.localPeer().diskId()
+            + "/"
+            + startedCount++ % KEY_COUNT;
     private final Set<Kind> steps;
     private final Consumer<Result> callback;
     private Result result = Result.PASSED;
@@ -115,9 +118,7 @@ final class BucketProbe {
     /** A store may throttle the deletion after a write, because it is the key's second write. */
     private void handleDeletion(Bucket.DeleteResult answer) {
       if (answer instanceof Bucket.Failure failure) {
-        if (result == Result.PASSED
-            && steps.contains(Kind.PUT)
-            && failure.isThrottled()) {
+        if (result == Result.PASSED && steps.contains(Kind.PUT) && failure.isThrottled()) {
           context.scheduler().schedule(KEY_WRITE_INTERVAL_NANOS, () -> bucket.delete(key, _ -> {}));
         } else {
           result = Result.FAILED;

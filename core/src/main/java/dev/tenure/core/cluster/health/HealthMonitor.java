@@ -134,6 +134,11 @@ public final class HealthMonitor {
     isReportUrgent = true;
   }
 
+  /** Whether some peer will hear of a resignation at once. */
+  public boolean canReportToPeer() {
+    return peers.canReportToPeer();
+  }
+
   /** {@code isMember} is whether the current incarnation has joined the cluster. */
   public void tick(boolean isMember) {
     tickCount++;

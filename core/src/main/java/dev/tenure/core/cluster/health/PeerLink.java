@@ -134,6 +134,11 @@ final class PeerLink {
     return answeredLanes.contains(Lane.INTERACTIVE) && !isDown;
   }
 
+  /** Whether the lane for small messages is on time, whatever the other does. */
+  boolean carriesReports() {
+    return answeredLanes.contains(Lane.INTERACTIVE) && !lateLanes.contains(Lane.INTERACTIVE);
+  }
+
   boolean isOnTime() {
     return answeredLanes.size() == Lane.values().length && !isDown && !isLate && !isUnstable;
   }

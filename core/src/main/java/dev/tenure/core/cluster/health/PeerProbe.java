@@ -134,6 +134,10 @@ final class PeerProbe {
     return links.values().stream().anyMatch(PeerLink::isUp);
   }
 
+  boolean canReportToPeer() {
+    return links.values().stream().anyMatch(PeerLink::carriesReports);
+  }
+
   boolean areAllSilent() {
     return links.values().stream().allMatch(PeerLink::isSilent);
   }
