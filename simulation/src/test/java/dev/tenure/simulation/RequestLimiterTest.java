@@ -219,6 +219,22 @@ class RequestLimiterTest {
   }
 
   @Test
+  void noticesTheEndOfAnOutageWithOnlyLargeWrites() {
+    var node = new Node();
+    node.faults.outage = Outage.ERROR;
+    var storedCount = new AtomicInteger();
+    for (String key : List.of("keys/first", "keys/second")) {
+      new ConditionalWriter(node.client)
+          .write(key, null, new byte[6 << 20], _ -> storedCount.incrementAndGet());
+    }
+    runFor(Duration.ofSeconds(3));
+
+    node.faults.clear();
+
+    assertThat(measureTime(storedCount, 2)).isLessThan(Duration.ofSeconds(2));
+  }
+
+  @Test
   void readsInAnOutageOfWritesAndEndsItWithOnlyBackgroundWork() {
     var node = new Node();
     node.faults.outage = Outage.WRITES;

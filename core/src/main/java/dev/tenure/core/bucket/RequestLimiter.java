@@ -43,6 +43,8 @@ public final class RequestLimiter {
   /** Between attempts in an outage, and for each unit of cost of a client's previous body. */
   private static final long OUTAGE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  private static final long MAX_OUTAGE_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** While writes fail too, their attempts show the end of the outage. */
   private static final long FULL_OUTAGE_READ_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -296,8 +298,13 @@ public final class RequestLimiter {
     }
     if (getProgress(isWrite).isOutage() && !queue.ignoresOutage) {
       long intervalNanos = getOutageIntervalNanos(queue, isWrite);
-      if (nowNanos - (isWrite ? lastWriteStartNanos : lastReadStartNanos) < intervalNanos
-          || (isWrite && nowNanos - queue.nextOutageWriteNanos < 0)) {
+      long silenceNanos = nowNanos - (isWrite ? lastWriteStartNanos : lastReadStartNanos);
+      // A large body waits only while other writes show the end of the outage.
+      boolean isBodyPaced =
+          isWrite
+              && nowNanos - queue.nextOutageWriteNanos < 0
+              && silenceNanos < MAX_OUTAGE_SILENCE_NANOS;
+      if (silenceNanos < intervalNanos || isBodyPaced) {
         return null;
       }
     }
