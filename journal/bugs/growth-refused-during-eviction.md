@@ -8,6 +8,7 @@
 writes images uses up that margin. The refusal did not distinguish memory that is about to be free from memory that busy objects hold.
 
 **Fix.** The budget counts the states whose eviction waits for an image. If they make room for a transaction, it waits for that room as a load does, for up to 10 s, and then runs again with the room reserved.
+The first version let new writes overtake: with 250 ms a sync they took each evicted state's memory, and the waiters timed out. Large writes now queue behind them.
 Dropping states without an image would have been as fast as before, but those objects would need the bucket in an outage.
 
 **Cost.** On such a node, growth runs at the rate of the disk. The instance is discarded as it was for the refusal.

@@ -160,7 +160,7 @@ class HibernationInOutageTest {
   void makesGrowthWaitForTheImagesOfEvictedObjects() {
     SimulatedNode owner = objects.findOwner(FIRST);
     var ids = new ArrayList<ObjectId>();
-    for (int index = 0; ids.size() < 30; index++) {
+    for (int index = 0; ids.size() < 70; index++) {
       var id = new ObjectId("test", "other-" + index);
       if (objects.findOwner(id).equals(owner)) {
         openSocket(owner, id);
@@ -174,11 +174,21 @@ class HibernationInOutageTest {
     states.resizeTo(getBudget(owner).getAttainableBytes(MemoryPurpose.STATE) - 5_000_000);
     objects.runFor(Duration.ofMillis(500));
 
-    for (ObjectId id : ids.subList(15, 30)) {
-      List<Answer> answers = objects.submit(owner, id, "POST", "fill ballast 1500000", null, null);
-      objects.waitUntil(id + " answers", () -> !answers.isEmpty());
-      assertThat(answers.getFirst().status()).as(answers.getFirst().body()).isEqualTo(200);
+    // Two clients, of which one must not take all the room that the other waits for.
+    var running = new ArrayList<List<Answer>>();
+    var submitted = new ArrayList<List<Answer>>();
+    for (ObjectId id : ids.subList(15, 70)) {
+      objects.waitUntil(
+          "a client is free",
+          () -> running.removeIf(list -> !list.isEmpty()) || running.size() < 2);
+      running.add(objects.submit(owner, id, "POST", "fill ballast 1500000", "fill", null));
+      submitted.add(running.getLast());
     }
+    objects.waitUntil("all are answered", () -> running.stream().noneMatch(List::isEmpty));
+
+    assertThat(submitted.stream().map(List::getFirst))
+        .filteredOn(answer -> answer.status() != 200)
+        .isEmpty();
   }
 
   /** The log holds the memory that the states have left, as the backlog of an outage does. */

@@ -234,8 +234,38 @@ public final class HandlerMemory {
     isOverMemoryLimit = isOver;
   }
 
-  /** It also ends a shortage, if the state could now reach the size that was refused. */
   boolean allowsGrowth(long addedBytes) {
+    return !wouldOvertakeWaiters(addedBytes) && hasRoomForGrowth(addedBytes);
+  }
+
+  /**
+   * Large writes could otherwise take each evicted state's memory before a waiter has enough. An
+   * instance with an allowance is exempt, because a wait would discard its continuations.
+   */
+  private boolean wouldOvertakeWaiters(long addedBytes) {
+    return writtenBytes + addedBytes > budget.getSmallBytes()
+        && growthReservation == null
+        && allowance == null
+        && budget.hasWaiters(MemoryPurpose.LOAD)
+        && !budget.allowsGrowth(0, getRoomBytes(addedBytes))
+        && canWaitForRoom(addedBytes);
+  }
+
+  private boolean canWaitForRoom(long addedBytes) {
+    return !isOverMemoryLimit
+        && state.getHeapBytes() + addedBytes <= budget.getMaxStateBytes()
+        && budget.isEvictingFor(getRoomBytes(addedBytes));
+  }
+
+  /** The transaction may write more, and a further shortage would run it again. */
+  private long getRoomBytes(long addedBytes) {
+    return Math.max(
+        2 * (writtenBytes + addedBytes),
+        Math.min(budget.getLimitBytes() / 64, Limits.MAX_TRANSACTION_BYTES));
+  }
+
+  /** It also ends a shortage, if the state could now reach the size that was refused. */
+  private boolean hasRoomForGrowth(long addedBytes) {
     long heapBytes = state.getHeapBytes();
     boolean isAllowed =
         !isOverMemoryLimit
@@ -274,18 +304,13 @@ public final class HandlerMemory {
   void checkGrowth(long addedBytes) {
     if (addedBytes <= 0 || allowsGrowth(addedBytes)) {
       return;
+    } else if (canWaitForRoom(addedBytes)) {
+      throw recordShortage(MemoryPurpose.LOAD, getRoomBytes(addedBytes));
+    } else if (hasRoomForGrowth(addedBytes)) {
+      // The evictions have just ended on another shard.
+      return;
     }
     long newBytes = state.getHeapBytes() + addedBytes;
-    // The transaction may write more, and a further shortage would run it again.
-    long roomBytes =
-        Math.max(
-            2 * (writtenBytes + addedBytes),
-            Math.min(budget.getLimitBytes() / 64, Limits.MAX_TRANSACTION_BYTES));
-    if (!isOverMemoryLimit
-        && newBytes <= budget.getMaxStateBytes()
-        && budget.isEvictingFor(roomBytes)) {
-      throw recordShortage(MemoryPurpose.LOAD, roomBytes);
-    }
 
     long nowMillis = TimeUnit.NANOSECONDS.toMillis(scheduler.getMonotonicNanos());
     long gapMillis = nowMillis - lastRefusalMillis;
