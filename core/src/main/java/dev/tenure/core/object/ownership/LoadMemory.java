@@ -24,6 +24,12 @@ import org.jspecify.annotations.Nullable;
  * timeout. Thread: the event loop.
  */
 public final class LoadMemory {
+  /**
+   * A state's heap slightly exceeds its stored size. This part of a reservation is never refused,
+   * because the repeat of a load asks for far more.
+   */
+  private static final int OVERHEAD_DIVISOR = 128;
+
   private final HostContext<?> host;
   private final MemoryBudget budget;
   private final ObjectId objectId;
@@ -204,7 +210,17 @@ public final class LoadMemory {
             requestedBytes,
             granted -> {
               reservation = granted;
-              runBuilder(builder, heapBytes -> tryGrow(granted, heapBytes, bufferBytes), onResult);
+              long assuredBytes = requestedBytes + requestedBytes / OVERHEAD_DIVISOR;
+              runBuilder(
+                  builder,
+                  heapBytes -> {
+                    granted.resizeTo(
+                        Math.max(
+                            granted.getByteCount(),
+                            Math.min(heapBytes + bufferBytes, assuredBytes)));
+                    return tryGrow(granted, heapBytes, bufferBytes);
+                  },
+                  onResult);
             },
             onRefused);
   }
