@@ -5,4 +5,4 @@
 - **Cause.** Standbys started after a fixed delay. One timeout excluded a tail server. Offers to heirs had 100 ms, and a standby that adopted a final segment made none.
   An inheritance counted a lookup only after its head was read, so a busy bucket looked idle.
 - **Fix and cost.** See [the decision](../decisions/one-worker-for-each-log.md).
-- **Tests.** `SuccessionScenarioTest`, `TailServerScenarioTest`, `RecoveryMemoryScenarioTest`, `InheritanceTest.inheritsAnObjectWhoseHeadTakesLongToRead`.
+- **Tests.** `SuccessionScenarioTest`, `TailServerScenarioTest`, `RecoveryMemoryScenarioTest`, `InheritanceTest`.

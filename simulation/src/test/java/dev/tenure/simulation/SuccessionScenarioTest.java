@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Succession;
+import dev.tenure.simulation.fleet.Fleet;
 import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.port.BucketCapacity;
 import dev.tenure.simulation.port.FrameFaults;
 import dev.tenure.simulation.workload.Ledger;
+import dev.tenure.simulation.workload.SocketClient;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The choice of heirs in a slow or starting fleet, and the cost of their finishes (R22). */
@@ -54,6 +58,25 @@ class SuccessionScenarioTest {
 
     assertThat(cluster.getEventCount("log_closed")).isEqualTo(18);
     assertThat(owner.getTraffic().getBucketRequestCounts().get("GET leases")).isLessThan(10);
+  }
+
+  @Test
+  void inheritanceLastsWhileLookupsWaitForABusyBucket() {
+    startNodes(3);
+    List<SocketClient> sockets =
+        IntStream.range(0, 900).mapToObj(Ledger::getObjectId).map(cluster::connectSocket).toList();
+    sockets.forEach(this::waitUntilAttached);
+    cluster.runFor(Duration.ofSeconds(10));
+    Fleet fleet = cluster.getFleet();
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    fleet.getBucket().setCapacity(new BucketCapacity(fleet.getWorld(), 100, 100, 1e9));
+    cluster.runFor(Duration.ofSeconds(1));
+
+    cluster.getNodes().forEach(SimulatedNode::start);
+    Duration duration = cluster.measureDuration(() -> sockets.forEach(this::waitUntilAttached));
+
+    assertThat(duration).isGreaterThan(Duration.ofSeconds(25));
+    assertThat(cluster.getEventCount("object_inherited")).isGreaterThan(sockets.size() * 2L / 3);
   }
 
   @Test
@@ -141,6 +164,10 @@ class SuccessionScenarioTest {
     startNodes(6);
     cluster.getNodes().forEach(SimulatedNode::kill);
     cluster.getNodesExcept(owner).forEach(SimulatedNode::start);
+  }
+
+  private void waitUntilAttached(SocketClient socket) {
+    cluster.waitUntil("the socket is attached", socket.getClient().getSession()::isAttached);
   }
 
   private Lease readLease() {

@@ -78,21 +78,18 @@ public class InheritanceTest extends DamageFixture {
   }
 
   @Test
-  void inheritsAnObjectWhoseHeadTakesLongToRead() {
-    objects.connect(FIRST, "client").waitFor(ServerFrame.Welcome.class);
-    restartAll();
-    objects
-        .fleet
-        .getNodes()
-        .forEach(node -> node.getBucketFaults().unavailablePrefix = HistoryKeys.HEAD_PREFIX);
+  void unreadableHeadOfAnotherObjectDoesNotDelayTheDrain() {
+    objects.runFor(Duration.ofSeconds(10));
+    var other = new ObjectId("test", "unreadable");
+    String headKey = HistoryKeys.getHeadKey(ObjectKey.of(other));
+    objects.fleet.getNodes().forEach(node -> node.getBucketFaults().unavailablePrefix = headKey);
+    objects.findOwner(FIRST).kill();
+    objects.waitUntil("the log is closed", () -> readLease(firstLog).isClosed());
 
-    objects.submit(FIRST, "POST", "append a 2", "key", null);
-    objects.runFor(Duration.ofSeconds(25));
-    objects.fleet.getNodes().forEach(node -> node.getBucketFaults().clear());
+    objects.submit(other, "POST", "append a 1", "key", null);
+    objects.runFor(Duration.ofSeconds(10));
 
-    assertThat(objects.request(FIRST, "POST", "append a 2", "key", null).status()).isEqualTo(200);
-    assertThat(objects.getEventCount("object_inherited")).isOne();
-    waitForDrain(firstLog);
+    assertThat(readLease(firstLog).state()).isEqualTo(Lease.State.DRAINED);
   }
 
   @Test

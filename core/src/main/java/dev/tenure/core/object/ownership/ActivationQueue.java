@@ -53,6 +53,12 @@ final class ActivationQueue {
     Lane(Stage stage) {
       this.stage = stage;
     }
+
+    /** Whether tickets wait, and one has recently started. */
+    boolean isAdvancing() {
+      return !waiting.isEmpty()
+          && scheduler.getMonotonicNanos() - advanceNanos < TAKEOVER_SLOT_NANOS;
+    }
   }
 
   private final class Stage {
@@ -297,12 +303,18 @@ final class ActivationQueue {
 
   /**
    * Whether an activation is at the takeover of {@code formerOwner}, or is delayed before it knows
-   * its head's owner.
+   * its head's owner. Without a congestion, a lane that does not advance is blocked by its own
+   * keys, and does not count.
    */
   boolean hasBacklog(IncarnationId formerOwner) {
-    return takeoverLanes.containsKey(formerOwner)
-        || hasWaitingHeadReads()
-        || headReads.running.stream().anyMatch(read -> read.getReadDelayNanos() > SLOW_READ_NANOS);
+    Lane takeoverLane = takeoverLanes.get(formerOwner);
+    if (isBucketCongested.getAsBoolean()) {
+      return takeoverLane != null
+          || hasWaitingHeadReads()
+          || headReads.running.stream()
+              .anyMatch(read -> read.getReadDelayNanos() > SLOW_READ_NANOS);
+    }
+    return (takeoverLane != null && takeoverLane.isAdvancing()) || headReads.isAdvancing();
   }
 
   boolean hasWaitingHeadReads() {

@@ -33,7 +33,7 @@ public final class Inheritances {
    */
   private static final int MAX_DELAY_COUNT = 8;
 
-  /** The same, while lookups wait without an interruption. */
+  /** The same, while lookups wait for a busy node or bucket. */
   private static final int MAX_BACKLOG_DELAY_COUNT = 60;
 
   private final class Inheritance {
@@ -41,6 +41,7 @@ public final class Inheritances {
     Set<ObjectKey> usedKeys = new HashSet<>();
     List<Consumer<Runnable>> claims = new ArrayList<>();
     long lastRequestNanos = startNanos;
+    long lastBacklogNanos = startNanos;
     boolean isFinishing;
   }
 
@@ -88,10 +89,11 @@ public final class Inheritances {
     Inheritance inheritance = getInheritance(log);
     long nowNanos = host.scheduler().getMonotonicNanos();
     long delayNanos = host.config().drainDelay().toNanos();
-    boolean isBacklogged = hasBacklog.test(log);
-    if (isBacklogged) {
+    if (hasBacklog.test(log)) {
       inheritance.lastRequestNanos = nowNanos;
+      inheritance.lastBacklogNanos = nowNanos;
     }
+    boolean isBacklogged = nowNanos - inheritance.lastBacklogNanos < delayNanos;
     if (isAccepting.getAsBoolean()
         && nowNanos - inheritance.lastRequestNanos < delayNanos
         && nowNanos - inheritance.startNanos

@@ -1,0 +1,7 @@
+# An unreadable head delayed the alarms of a crashed node
+
+- **Found by** an independent test on real processes, before a release.
+- **Symptom.** While the reads of a few unrelated heads failed, the alarms in a crashed node's log were over 38 s late, instead of 9 s.
+- **Cause.** Any slow read of a head counted as a backlog, which prolongs an inheritance, and so delays the drain.
+- **Fix.** Without a congested bucket, only a queue that advances counts.
+- **Test.** `InheritanceTest.unreadableHeadOfAnotherObjectDoesNotDelayTheDrain`.
