@@ -30,6 +30,7 @@ Simulated, with one seed unless said. Each row is a test's scenario.
 | A restarted owner fails again: reads of its first log | 2 | 1 |
 | One recovery cannot upload: other logs that its node closes in 2 minutes | 0 | 2 |
 | 18 nodes restart: one node's reads of leases in 7 s | 18 | 2 |
+| 900 idle sockets return through 100 requests/s: objects inherited; seconds until all run | 331; 70 | 712; 55 |
 
 All together, in the overload simulation of six nodes, beside the limiter, the images and the new lookups; three seeds:
 
