@@ -17,13 +17,12 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: the shard.
  */
 final class SocketHold {
-  private static final long PONG_INTERVAL_MILLIS = 1500;
+  static final long PONG_INTERVAL_MILLIS = 1500;
 
   private final WebSocketWriter writer;
   private final boolean isLibrary;
   private ClientFrame.@Nullable Hello waitingHello;
   private boolean hasWaitingCalls;
-  private long millisSincePong;
 
   /** {@code isServing} is whether the node opens the session at once. */
   SocketHold(WebSocketWriter writer, ClientFrame.Hello hello, boolean isServing) {
@@ -63,15 +62,7 @@ final class SocketHold {
     return hasWaitingCalls;
   }
 
-  void advanceTime(long elapsedMillis) {
-    millisSincePong += elapsedMillis;
-    if (millisSincePong >= PONG_INTERVAL_MILLIS) {
-      sendPong();
-    }
-  }
-
   void sendPong() {
-    millisSincePong = 0;
     writer.sendFrameWithoutSession(new ServerFrame.Pong(0));
   }
 }

@@ -19,6 +19,7 @@ import dev.tenure.wire.MalformedDataException;
 import dev.tenure.wire.ServerFrame;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -306,6 +307,7 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
     if (decision == SocketAdmission.Decision.HOLD) {
       connection.context.events.recordEvent("socket_held_at_start");
       hold = new SocketHold(writer, hello, admission.isServing());
+      schedulePong(hold);
     }
     if (isHelloHeld()) {
       shard.heldSockets.add(this);
@@ -339,12 +341,20 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
     }
   }
 
-  private void advanceHold(SocketHold current, long elapsedMillis) {
+  /** A sweep would be too late, because it takes several iterations of a busy shard. */
+  private void schedulePong(SocketHold current) {
+    shard.loop.schedule(
+        TimeUnit.MILLISECONDS.toNanos(SocketHold.PONG_INTERVAL_MILLIS),
+        () -> continueHold(current));
+  }
+
+  private void continueHold(SocketHold current) {
     SocketAdmission admission = connection.context.admission;
     if (current.isEnded() || isEnding()) {
       hold = null;
     } else if (admission.isHolding() || (isHelloHeld() && admission.isServing())) {
-      current.advanceTime(elapsedMillis);
+      current.sendPong();
+      schedulePong(current);
     } else if (isHelloHeld()) {
       fail(admission.createRefusal());
     } else {
@@ -419,9 +429,6 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
 
   @Override
   public void checkTimeouts(long elapsedMillis, long idleMillis) {
-    if (hold != null) {
-      advanceHold(hold, elapsedMillis);
-    }
     if (writer.isClosing()) {
       // The client has time to answer once the Close frame has left.
       closingMillis += connection.getUnwrittenBytes() == 0 ? elapsedMillis : 0;
