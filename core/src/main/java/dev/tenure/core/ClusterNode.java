@@ -170,7 +170,7 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
             copies,
             new Follower(context, copies),
             recovery,
-            new HealthMonitor(context, membership, detector, recovery::handleResignation),
+            new HealthMonitor(context, membership, leases, detector, recovery::handleResignation),
             guard,
             formatGate);
     formatGate.schedulePoll();

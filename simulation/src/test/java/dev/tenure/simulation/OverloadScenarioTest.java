@@ -2,10 +2,12 @@ package dev.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.simulation.check.Command;
 import dev.tenure.simulation.fault.CpuThrottle;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketFaults;
+import dev.tenure.simulation.port.BucketUsage;
 import dev.tenure.simulation.workload.Ledger;
 import java.time.Duration;
 import java.util.List;
@@ -86,6 +88,30 @@ class OverloadScenarioTest {
               .as("the uploads of checkpoints in a known outage")
               .isZero();
         });
+  }
+
+  @Test
+  void eachPeerProbesWithOneLargeBodyForANodeWhoseLargeUploadsFail() {
+    var cluster = SimulatedCluster.startNodes(5, 1);
+    SimulatedNode node = cluster.getNodes().getFirst();
+    BucketUsage usage = cluster.getFleet().getBucket().getUsage();
+    var objectId = Ledger.getObjectId(0);
+    var writer =
+        new ConditionalWriter(node.getCore().getShard(objectId).getContext().objectBucket());
+    var body = new byte[1 << 20];
+    node.getBucketFaults().maxBodyBytes = body.length / 2;
+
+    node.getLoop(objectId).runTask(() -> writer.write("large", null, body, _ -> {}));
+    Duration duration =
+        cluster.measureDuration(
+            () -> cluster.waitUntil("the node withdraws", () -> !node.isReady()));
+
+    assertThat(duration).isLessThan(Duration.ofSeconds(5));
+    assertThat(usage.takeCounts().get("PUT probe").byteCount()).isLessThan(6L * body.length);
+    cluster.runFor(Duration.ofSeconds(30));
+    assertThat(node.isReady()).isFalse();
+    node.getBucketFaults().clear();
+    cluster.getFleet().runUntilSettled(Duration.ofSeconds(10));
   }
 
   @Test

@@ -89,6 +89,14 @@ class PartialFailureScenarioTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {3, 12})
+  void servesEveryClientWithEachSeedWhileANodeLosesLargeFrames(int nodeCount) {
+    assertThatAllAreServed(
+        LongStream.range(SEED, SEED + 36 / nodeCount)
+            .mapToObj(seed -> runPartialFault(LastingFault.LARGE_FRAMES_LOST, nodeCount, seed)));
+  }
+
+  @ParameterizedTest
   @CsvSource({"PACKET_LOSS, 8, 8", "SLOW_CPU, 3, 0"})
   void servesEveryClientWithMostSeedsDuringARandomFault(
       LastingFault fault, int maxSlowCount, int maxRepeatedCount) {
@@ -274,6 +282,8 @@ class PartialFailureScenarioTest {
     cluster.getNodes().forEach(each -> each.getBucketFaults().slowDownRate = 0.02);
 
     node.getBucketFaults().conflictingPrefix = "probe/";
+    // Only a stall that no real request ends leads to a probe.
+    node.getBucketFaults().unavailablePrefix = "logs/";
     writers.writeFor(Duration.ofSeconds(30));
 
     assertThat(node.getTraffic().getBucketRequestCounts()).containsKey("PUT probe");

@@ -252,6 +252,23 @@ class SocketMoveTest {
   }
 
   @Test
+  void movesNoObjectUntilTheLogOfAFailedNodeIsDrained() {
+    objects.fleet.addNode("zone-0");
+    waitForShares();
+    connectUsers(Entry.URL_LIST);
+    long movedCount = objects.getEventCount("object_handed_over");
+    long drainedCount = objects.getEventCount("log_drained");
+
+    objects.fleet.getNodes().getFirst().kill();
+    objects.fleet.addNode("zone-1");
+    objects.waitUntil(
+        "the log is drained", () -> objects.getEventCount("log_drained") > drainedCount);
+
+    assertThat(objects.getEventCount("socket_moved")).isPositive();
+    assertThat(objects.getEventCount("object_handed_over")).isEqualTo(movedCount);
+  }
+
+  @Test
   void movesNoObjectWhileTheBucketIsCongested() {
     connectUsers(Entry.URL_LIST);
     objects.fleet.getBucket().setCapacity(new BucketCapacity(objects.world, 1000, 30, 1e9));

@@ -85,10 +85,6 @@ final class BucketHealth {
       return ageTicks < YOUNG_STALL_TICKS ? STALL_TICKS : Math.min(ageTicks, MAX_LEAD_TICKS) / 2;
     }
 
-    int getRequestedBytes() {
-      return Math.max(SMALL_BODY_BYTES, stall.getBodyBytes());
-    }
-
     /** A large request has failed twice before its stall is tracked, which saves two waits. */
     boolean isLarge() {
       return stall.getKind() == Kind.LARGE_PUT;
@@ -183,7 +179,7 @@ final class BucketHealth {
     for (TrackedStall tracked : stalls.values()) {
       PeerProgress progress =
           tracked.peers.computeIfAbsent(peer, _ -> new PeerProgress(report.passedProbeCount()));
-      if (report.passedProbeBytes() >= limitBodyBytes(tracked.getRequestedBytes())) {
+      if (report.passedProbeBytes() >= limitBodyBytes(tracked.stall.getBodyBytes())) {
         if (progress.passCount == 0) {
           progress.firstPassTick = tracked.ageTicks;
         }
@@ -209,7 +205,7 @@ final class BucketHealth {
 
   /** Returns the body size that the peers should probe with, or 0. */
   int getStalledBytes() {
-    return reported == null ? 0 : limitBodyBytes(reported.getRequestedBytes());
+    return reported == null ? 0 : limitBodyBytes(reported.stall.getBodyBytes());
   }
 
   /** Whether a stall is reported from this tick on, so that the peers do not know it yet. */
@@ -229,8 +225,9 @@ final class BucketHealth {
     return passedBytes;
   }
 
+  /** The result is positive, because 0 in a report means no stall. */
   private int limitBodyBytes(long bodyBytes) {
-    return (int) Math.max(SMALL_BODY_BYTES, Math.min(bodyBytes, context.getSegmentLimitBytes()));
+    return Math.clamp(bodyBytes, 1, Math.max(SMALL_BODY_BYTES, context.getSegmentLimitBytes()));
   }
 
   private void probeStall(TrackedStall tracked, boolean hasWithdrawn) {
@@ -243,10 +240,9 @@ final class BucketHealth {
     }
     tracked.lastProbeAge = tracked.ageTicks;
     tracked.nextProbeAge = tracked.ageTicks + tracked.getIntervalTicks(hasWithdrawn);
-    int bodyBytes = tracked.stall.getBodyBytes();
     probe.probeKind(
         kind,
-        isLarge ? limitBodyBytes(bodyBytes) : bodyBytes,
+        limitBodyBytes(tracked.stall.getBodyBytes()),
         observeProbe(
             result -> {
               if (result != Result.FAILED) {
@@ -261,7 +257,7 @@ final class BucketHealth {
   private void startPass(int requiredBytes) {
     int bodyBytes =
         requiredBytes <= passedBytes || requests.hasRecentFailure(context.getNowNanos())
-            ? SMALL_BODY_BYTES
+            ? Math.min(requiredBytes, SMALL_BODY_BYTES)
             : requiredBytes;
     isPassRunning = true;
     nextPassTick = tickCount + INTERVAL_TICKS;

@@ -1,6 +1,7 @@
 package dev.tenure.core.cluster.health;
 
 import dev.tenure.core.cluster.ClusterContext;
+import dev.tenure.core.cluster.lease.LeaseDirectory;
 import dev.tenure.core.cluster.membership.FailureDetector;
 import dev.tenure.core.cluster.membership.Membership;
 import dev.tenure.core.model.IncarnationId;
@@ -54,6 +55,7 @@ public final class HealthMonitor {
   public record WithdrawnPeer(String name, Impairment impairment) {}
 
   private final ClusterContext context;
+  private final LeaseDirectory leases;
   private final PeerProbe peers;
   private final BucketHealth bucket;
   private final MajorityBeacon beacon;
@@ -80,9 +82,11 @@ public final class HealthMonitor {
   public HealthMonitor(
       ClusterContext context,
       Membership membership,
+      LeaseDirectory leases,
       FailureDetector detector,
       Consumer<Member> onPeerResigned) {
     this.context = context;
+    this.leases = leases;
     this.onPeerResigned = onPeerResigned;
     this.peers =
         new PeerProbe(context, membership, detector, this::createReport, this::handleReport);
@@ -145,6 +149,10 @@ public final class HealthMonitor {
     bucket.tick(findRequestedProbeBytes(), repairBytes);
     peers.tick(isReportUrgent || bucket.hasJustStalled());
     isReportUrgent = false;
+    peers
+        .findUnheardMember()
+        .ifPresent(
+            member -> leases.readIfOlderThan(member.incarnation(), 2 * ClusterContext.TICK_NANOS));
     minorityTicks = peers.isInMinority() ? minorityTicks + 1 : 0;
     disconnectedTicks = peers.isDisconnected() ? disconnectedTicks + 1 : 0;
     beacon.tick(selectBeaconRole());

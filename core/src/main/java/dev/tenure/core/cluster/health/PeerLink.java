@@ -134,6 +134,11 @@ final class PeerLink {
     return answeredLanes.contains(Lane.INTERACTIVE) && !isDown;
   }
 
+  /** Whether the peer runs, but has been unable to send reports for at most {@code maxTicks}. */
+  boolean hasLostReports(int maxTicks) {
+    return isDown && !isSilent() && !carriesReports() && delayTicks <= maxTicks;
+  }
+
   /** Whether the lane for small messages is on time, whatever the other does. */
   boolean carriesReports() {
     return answeredLanes.contains(Lane.INTERACTIVE) && !lateLanes.contains(Lane.INTERACTIVE);

@@ -18,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class PeerProbe {
   private static final int ECHO_INTERVAL_TICKS = 5;
   private static final int REPORT_LIFETIME_TICKS = 20;
+  private static final int MAX_RESIGNATION_TICKS = 60;
   private static final long ECHO_CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final Duration AUTHORIZATION_TIMEOUT = Duration.ofSeconds(2);
 
@@ -136,6 +138,20 @@ final class PeerProbe {
 
   boolean canReportToPeer() {
     return links.values().stream().anyMatch(PeerLink::carriesReports);
+  }
+
+  /**
+   * Returns the member that may be about to resign, and could not report it. Several such links
+   * point to this node or to an overload.
+   */
+  Optional<Member> findUnheardMember() {
+    if (countPeers(peer -> getLink(peer).isDown()) != 1) {
+      return Optional.empty();
+    }
+    return members.stream()
+        .filter(member -> links.containsKey(member.peer()))
+        .filter(member -> getLink(member.peer()).hasLostReports(MAX_RESIGNATION_TICKS))
+        .findAny();
   }
 
   boolean areAllSilent() {
