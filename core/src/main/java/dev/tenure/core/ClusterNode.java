@@ -537,7 +537,11 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
     if (serving && health.getImpairment() == null) {
       Objects.requireNonNull(permit).write(true, () -> shards.setMayOwnObjects(mayOwnObjects()));
     }
-    if (mayOwnObjects() && log != null && health.shouldResign()) {
+    // Peers wait for an incarnation with a permit, also if it has not been able to serve yet.
+    if (log != null
+        && log.getLease().isCreated()
+        && Objects.requireNonNull(permit).isGranted()
+        && health.shouldResign()) {
       context.events().recordEvent("incarnation_resigned");
       health.announceResignation(log.getIncarnation());
       var resigned = new Member(log.getIncarnation(), context.localPeer());

@@ -188,6 +188,23 @@ class PartialFailureScenarioTest {
   }
 
   @Test
+  void nodeThatCannotListOnceItsMemberKeyIsStoredDelaysNoCreation() {
+    var cluster = SimulatedCluster.startNodes(3, SEED);
+    SimulatedNode peer = cluster.getNodes().getFirst();
+    SimulatedNode added = cluster.getFleet().addNode("zone-0");
+    cluster.waitUntil(
+        "the node writes its member key",
+        () -> added.getTraffic().getBucketRequestCounts().containsKey("PUT members"));
+
+    LastingFault.BUCKET_LISTS_FAIL.start(cluster.getFleet(), added);
+    cluster.runFor(Duration.ofSeconds(15));
+
+    assertThat(
+            cluster.measureDuration(() -> cluster.writeAndWaitForAck(Ledger.getObjectId(0), peer)))
+        .isLessThan(SERVICE_TIMEOUT);
+  }
+
+  @Test
   void onlyNodeThatCannotListItsNewPeersGivesUpItsObjects() {
     var cluster = SimulatedCluster.startNodes(1, SEED);
     SimulatedNode node = cluster.getNodes().getFirst();
