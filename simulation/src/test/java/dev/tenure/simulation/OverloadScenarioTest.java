@@ -115,6 +115,19 @@ class OverloadScenarioTest {
   }
 
   @Test
+  void firstNodeOfARestartDoesNotWithdrawOnASlowBucket() {
+    var cluster = SimulatedCluster.startNodes(3, 1);
+    SimulatedNode first = cluster.getNodes().getFirst();
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    first.getBucketFaults().addedOneWayNanos = Duration.ofMillis(250).toNanos();
+
+    first.start();
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertThat(cluster.getEventCount("node_withdrawn")).isZero();
+  }
+
+  @Test
   void nodeWithoutTheBucketWithdrawsWhileAnotherWaitsToReturn() {
     runWithEachSeed(
         seed -> {

@@ -155,6 +155,12 @@ public final class ConditionalWriter {
         callback);
   }
 
+  /** Like {@link #writeOnce} for an absent key, without waiting for any limiter. */
+  public static void createOnce(
+      Bucket bucket, String key, byte[] body, Consumer<Bucket.PutResult> callback) {
+    bucket.putConditionally(key, null, body, callback);
+  }
+
   /** Sends one request, which may fail. */
   public void deleteOnce(String key, Runnable onDone) {
     client.<Boolean>run(

@@ -4,11 +4,12 @@ import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.Scheduler;
 import java.util.List;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks the kinds of a node's bucket requests that make no progress. A failed or overdue request
@@ -67,7 +68,8 @@ public final class RequestStalls {
     }
   }
 
-  private final ConcurrentHashMap<Kind, Stall> stalls = new ConcurrentHashMap<>();
+  private final AtomicReferenceArray<@Nullable Stall> stalls =
+      new AtomicReferenceArray<>(Kind.values().length);
   private final AtomicLongArray meanLatencyNanos = new AtomicLongArray(Kind.values().length);
   private volatile long lastSmallFailureNanos;
 
@@ -123,13 +125,13 @@ public final class RequestStalls {
   /** The retry of a large request shows as much as a probe, so its first failure is not listed. */
   public List<Stall> listStalls() {
     return Stream.of(Kind.values())
-        .flatMap(kind -> Stream.ofNullable(stalls.get(kind)))
+        .flatMap(kind -> Stream.ofNullable(stalls.get(kind.ordinal())))
         .filter(stall -> stall.kind != Kind.LARGE_PUT || stall.isRepeated)
         .toList();
   }
 
   public void dismissStall(Stall stall) {
-    stalls.remove(stall.kind, stall);
+    stalls.compareAndSet(stall.kind.ordinal(), stall, null);
   }
 
   /** Whether a small request has failed or been overdue just now, as under a shared overload. */
@@ -141,7 +143,7 @@ public final class RequestStalls {
       Scheduler loop, Kind method, String key, int bodyBytes, boolean isLarge) {
     if (!isLarge) {
       lastSmallFailureNanos = loop.getMonotonicNanos();
-      stalls.remove(Kind.LARGE_PUT);
+      stalls.set(Kind.LARGE_PUT.ordinal(), null);
     }
     // Most deletions of that prefix only clean up after the probe of another stall.
     if (method != Kind.DELETE || !key.startsWith(PROBE_PREFIX)) {
@@ -150,7 +152,8 @@ public final class RequestStalls {
   }
 
   private void startStall(Kind kind, String key, int bodyBytes) {
-    Stall current = stalls.putIfAbsent(kind, new Stall(kind, key, bodyBytes));
+    Stall current =
+        stalls.compareAndExchange(kind.ordinal(), null, new Stall(kind, key, bodyBytes));
     if (current != null) {
       current.bodyBytes = Math.min(current.bodyBytes, bodyBytes);
       current.isRepeated = true;
@@ -158,7 +161,7 @@ public final class RequestStalls {
   }
 
   private void endStall(Kind kind, String key, int bodyBytes) {
-    Stall stall = stalls.get(kind);
+    Stall stall = stalls.get(kind.ordinal());
     if (stall != null
         && (bodyBytes >= stall.bodyBytes || (kind == Kind.GET && key.equals(stall.key)))) {
       dismissStall(stall);

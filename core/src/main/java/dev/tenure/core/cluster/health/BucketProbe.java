@@ -1,5 +1,6 @@
 package dev.tenure.core.cluster.health;
 
+import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.bucket.RequestStalls;
 import dev.tenure.core.bucket.RequestStalls.Kind;
 import dev.tenure.core.cluster.ClusterContext;
@@ -80,9 +81,9 @@ final class BucketProbe {
       }
       var memory = new Reservation(context.memory().getBudget(), MemoryPurpose.LOG);
       memory.resizeTo(Math.max(0, bodyBytes - RequestStalls.SMALL_BODY_BYTES));
-      bucket.putConditionally(
+      ConditionalWriter.createOnce(
+          bucket,
           key,
-          null,
           new byte[bodyBytes],
           answer -> {
             memory.release();

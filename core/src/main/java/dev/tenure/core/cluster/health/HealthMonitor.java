@@ -38,6 +38,9 @@ public final class HealthMonitor {
   /** Time for a further peer or for the bucket to answer. */
   private static final int ANSWER_TICKS = 3;
 
+  /** The first process of a fleet that starts finds no peer, and a busy bucket. */
+  private static final int FIRST_ANSWER_TICKS = 20;
+
   /** If the bucket failed first, the outage is probably everyone's. */
   private static final int DISCONNECTED_IN_OUTAGE_TICKS = 20;
 
@@ -76,6 +79,7 @@ public final class HealthMonitor {
   private int repairBytes;
 
   private boolean isAddressChecked;
+  private boolean hasReachedPeer;
   private boolean isReportUrgent;
 
   /** {@code onPeerResigned} gets, repeatedly, each incarnation whose owner asks for revocation. */
@@ -156,6 +160,7 @@ public final class HealthMonitor {
     minorityTicks = peers.isInMinority() ? minorityTicks + 1 : 0;
     disconnectedTicks = peers.isDisconnected() ? disconnectedTicks + 1 : 0;
     beacon.tick(selectBeaconRole());
+    hasReachedPeer |= peers.isAnyUp();
     isAddressChecked |=
         peers.isAnyUp()
             || (isMember && (peers.areAllSilent() || (peers.areAllDown() && minorityTicks == 0)));
@@ -205,11 +210,16 @@ public final class HealthMonitor {
   }
 
   private boolean isCutOff() {
-    long bucketTicks = Math.max(beacon.getReadingTicks(), bucket.getStalledTicks());
+    long silenceNanos =
+        context.getNowNanos() - context.leaseBucket().getReadProgress().getLastSuccessNanos();
+    long beaconTicks =
+        Math.min(beacon.getReadingTicks(), Math.ceilDiv(silenceNanos, ClusterContext.TICK_NANOS));
+    long bucketTicks = Math.max(beaconTicks, bucket.getStalledTicks());
     if (bucketTicks - disconnectedTicks >= DISCONNECTED_IN_OUTAGE_TICKS) {
       return disconnectedTicks >= DISCONNECTED_IN_OUTAGE_TICKS;
     }
-    return disconnectedTicks > ANSWER_TICKS && bucketTicks >= ANSWER_TICKS;
+    return disconnectedTicks > ANSWER_TICKS
+        && bucketTicks >= (hasReachedPeer ? ANSWER_TICKS : FIRST_ANSWER_TICKS);
   }
 
   private boolean isRecent(long evidenceTick) {
