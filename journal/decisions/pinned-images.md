@@ -30,6 +30,9 @@ Eviction instead looks at loads that have waited for a whole pass, and frees wha
 
 The bound on kept claims counted only objects that had dropped their state, and so missed those whose image was being written: 43 claims stayed where 24 may. `KeptClaimTest` showed it.
 
+A reload reserved the stored size of its state, which is a little less than its heap. Behind other waiters it could not grow by that difference, and started again with twice the size, which an outage's backlog did not leave.
+It now reserves the heap size that the pin records (`HibernationInOutageTest.evictsIdleStatesForALoadWhileABacklogHoldsTheMemory`).
+
 An independent test then found that an object which is written every 2 s, and whose image takes longer, was never evicted: each image was outdated before it was stored, and other objects were refused for good.
 After one such attempt, the object now hibernates first, the image's reservation counts the state, and a load waits for the write. Doing that always would delay requests needlessly, and could not keep the state if the write fails.
 `HibernationInOutageTest.evictsAnObjectThatIsWrittenDuringEachWriteOfItsImage` shows it.

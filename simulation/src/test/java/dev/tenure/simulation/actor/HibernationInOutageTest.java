@@ -221,6 +221,7 @@ class HibernationInOutageTest {
 
     assertWriteIsConfirmedInOutage(FIRST);
     others.forEach(this::assertWriteIsConfirmedInOutage);
+    assertThat(objects.getEventCount("load_exceeded_reservation")).isZero();
   }
 
   private void assertWriteIsConfirmedInOutage(ObjectId id) {

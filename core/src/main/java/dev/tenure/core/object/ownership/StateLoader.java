@@ -119,9 +119,11 @@ final class StateLoader {
       Consumer<HistoryResult<ObjectState>> callback) {
     SnapshotRef snapshot = history.manifest().snapshot();
     long pinnedBytes = images.getPinnedHeapBytes(history.objectKey());
+    // A load that outgrows its reservation starts again with twice as much, so a pinned image's
+    // known size gives both bounds.
     long maxBytes =
-        Math.min(history.estimateRestoreBytes(), pinnedBytes > 0 ? pinnedBytes : Long.MAX_VALUE);
-    long knownBytes = getExceededBytes(history);
+        pinnedBytes > 0 ? pinnedBytes + pinnedBytes / 32 : history.estimateRestoreBytes();
+    long knownBytes = Math.max(getExceededBytes(history), pinnedBytes);
     memory.buildState(
         Math.max(Math.min(knownBytes, maxBytes), snapshot == null ? 0 : snapshot.byteCount()),
         maxBytes,
