@@ -55,6 +55,8 @@ Alternating runs, with the released load generator. The host took 10 to 50% of t
 | There, the busier node's share of the sockets | 82%; 71%; 83% | 58%; 52%; 50% |
 | There, the slowest write, s | 31.1; 26.4; 31.9 | 25.7; 23.8; 22.8 |
 
+A further run of the final build had 6.0 connections a socket, 69% of the sockets on one node, and 24.9 s. Fifty released TypeScript clients waited 15 s at a starting node on one connection each.
+
 ## What stands in the way
 
 **On starved nodes the connections did not fall.** On 60 machines the median node listened after 3.3 s, served after 8.2 s and was ready after 10 s, and the fleet accepted 800,000
