@@ -37,9 +37,6 @@ final class ActivationQueue {
   /** Neither the end of a congestion nor that of a slot's time is an event. */
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  /** Far above the latency of a GET from a bucket without a queue. */
-  private static final long SLOW_READ_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
-
   /** The tickets of one stage that one fault can block together. */
   private final class Lane {
     final Stage stage;
@@ -302,17 +299,14 @@ final class ActivationQueue {
   }
 
   /**
-   * Whether an activation is at the takeover of {@code formerOwner}, or is delayed before it knows
+   * Whether an activation is at the takeover of {@code formerOwner}, or is queued before it knows
    * its head's owner. Without a congestion, a lane that does not advance is blocked by its own
    * keys, and does not count.
    */
   boolean hasBacklog(IncarnationId formerOwner) {
     Lane takeoverLane = takeoverLanes.get(formerOwner);
     if (isBucketCongested.getAsBoolean()) {
-      return takeoverLane != null
-          || hasWaitingHeadReads()
-          || headReads.running.stream()
-              .anyMatch(read -> read.getReadDelayNanos() > SLOW_READ_NANOS);
+      return takeoverLane != null || hasWaitingHeadReads();
     }
     return (takeoverLane != null && takeoverLane.isAdvancing()) || headReads.isAdvancing();
   }
