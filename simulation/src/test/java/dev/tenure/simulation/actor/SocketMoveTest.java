@@ -271,7 +271,7 @@ class SocketMoveTest {
   @Test
   void movesNoObjectWhileTheBucketIsCongested() {
     connectUsers(Entry.URL_LIST);
-    objects.fleet.getBucket().setCapacity(new BucketCapacity(objects.world, 1000, 30, 1e9));
+    objects.fleet.getBucket().setCapacity(new BucketCapacity(objects.world, 120, 1000, 1e9));
     for (int index = 0; index < 1000; index++) {
       users.add(new User(getId(OBJECT_COUNT + index), Entry.URL_LIST));
     }
