@@ -121,6 +121,29 @@ class RequestLimiterTest {
     assertThat(backgroundCount.get()).isBetween(10, 2 * (int) duration.toSeconds() + 2);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"FOREGROUND", "BACKGROUND"})
+  void letsSmallRequestsPassLargeOnes(Priority priority) {
+    Node node = startNodesOnLimitedStore(1).getFirst();
+    node.startReads(priority, 1000, STATE_BYTES);
+    runFor(Duration.ofSeconds(10));
+
+    assertThat(measureTime(node.startReads(priority, 5, 0), 5)).isLessThan(Duration.ofSeconds(3));
+  }
+
+  @Test
+  void triesAnotherClientsWriteWhileOnlySomeKeysFail() {
+    var node = new Node();
+    node.faults.unavailablePrefix = "leases/";
+    for (String key : List.of("leases/first", "leases/second")) {
+      new ConditionalWriter(node.client).write(key, null, new byte[1], _ -> {});
+    }
+    waitUntil(node.client.getWriteProgress()::isOutage);
+
+    assertThat(measureTime(node.startWrites(Priority.BACKGROUND, 1), 1))
+        .isLessThan(Duration.ofSeconds(1));
+  }
+
   @Test
   void raisesThePriorityOfAWaitingRequest() {
     Node node = startNodesOnLimitedStore(1).getFirst();

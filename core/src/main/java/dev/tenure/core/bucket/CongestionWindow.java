@@ -42,6 +42,7 @@ final class CongestionWindow {
   private double size;
   private int requestCount;
   private int usedSize;
+  private int smallUsedSize;
   private int peakUsedSize;
   private long lastFullNanos;
   private long lastChangeNanos;
@@ -73,7 +74,13 @@ final class CongestionWindow {
     return requestCount == 0;
   }
 
-  void addCost(int cost, long nowNanos) {
+  /** Small requests keep the minimal window, since one large body may fill the rest for seconds. */
+  boolean hasRoomForSmall() {
+    return smallUsedSize < settings.minSize();
+  }
+
+  void addCost(int cost, boolean isSmall, long nowNanos) {
+    smallUsedSize += isSmall ? cost : 0;
     requestCount++;
     usedSize += cost;
     peakUsedSize = Math.max(peakUsedSize, usedSize);
@@ -82,7 +89,8 @@ final class CongestionWindow {
     }
   }
 
-  void removeCost(int cost) {
+  void removeCost(int cost, boolean isSmall) {
+    smallUsedSize -= isSmall ? cost : 0;
     requestCount--;
     usedSize -= cost;
   }

@@ -4,6 +4,7 @@ import dev.tenure.core.bucket.RequestQueue.Ticket;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Scheduler;
 import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -68,8 +69,11 @@ public final class RequestLimiter {
   private long congestedUntilNanos;
   private long expeditedUntilNanos;
 
-  /** While foreground requests wait, the next background request starts no earlier. */
-  private long nextBackgroundNanos;
+  /** While foreground requests wait, the next background request of each size starts no earlier. */
+  private long nextSmallBackgroundNanos;
+
+  private long nextLargeBackgroundNanos;
+  private long outageNumber;
 
   private boolean hasOutageTimer;
 
@@ -90,7 +94,8 @@ public final class RequestLimiter {
     lastWriteStartNanos = nowNanos;
     congestedUntilNanos = nowNanos;
     expeditedUntilNanos = nowNanos;
-    nextBackgroundNanos = nowNanos;
+    nextSmallBackgroundNanos = nowNanos;
+    nextLargeBackgroundNanos = nowNanos;
   }
 
   BucketProgress getProgress(boolean isWrite) {
@@ -121,7 +126,8 @@ public final class RequestLimiter {
     boolean isStarted;
     synchronized (this) {
       ticket.number = nextNumber++;
-      ticket.queue.getTickets(ticket.isWrite).add(ticket);
+      ticket.isSmall = getBodyCost(ticket.byteCount) <= 1;
+      ticket.queue.getTickets(ticket).add(ticket);
       waitingQueues.add(ticket.queue);
       foregroundWaitingCount += isForeground(ticket) ? 1 : 0;
       isStarted = startTickets(ticket.queue.loop, ticket);
@@ -151,7 +157,7 @@ public final class RequestLimiter {
 
   /** Removes a ticket that waits, or returns false for one that has started. */
   synchronized boolean cancel(Ticket ticket) {
-    if (!ticket.queue.getTickets(ticket.isWrite).remove(ticket)) {
+    if (!ticket.queue.getTickets(ticket).remove(ticket)) {
       return false;
     }
     foregroundWaitingCount -= isForeground(ticket) ? 1 : 0;
@@ -165,7 +171,7 @@ public final class RequestLimiter {
     ticket.queue.inFlightCount--;
     if (ticket.queue.priority != Priority.RESERVED) {
       inFlightCount--;
-      getWindow(ticket.queue).removeCost(getCost(ticket.isWrite, ticket.byteCount));
+      getWindow(ticket.queue).removeCost(getCost(ticket.isWrite, ticket.byteCount), ticket.isSmall);
     }
     startTickets(ticket.queue.loop, null);
   }
@@ -191,6 +197,7 @@ public final class RequestLimiter {
     boolean wasOutage = getProgress(isWrite).isOutage();
     getProgress(isWrite).recordSuccess(nowNanos);
     if (wasOutage) {
+      outageNumber++;
       estimator.startRound(nowNanos);
       foreground.restart(nowNanos);
       background.restart(nowNanos);
@@ -271,44 +278,52 @@ public final class RequestLimiter {
   }
 
   private @Nullable Ticket findStartableTicket(RequestQueue queue, long nowNanos) {
-    if (queue.inFlightCount >= queue.maxConcurrency || !hasRoom(queue, nowNanos)) {
+    if (queue.inFlightCount >= queue.maxConcurrency) {
       return null;
     }
-    Ticket read = findFirstUnlessHeld(queue, false, nowNanos);
-    Ticket write = findFirstUnlessHeld(queue, true, nowNanos);
-    return read == null || (write != null && write.number < read.number) ? write : read;
-  }
-
-  private boolean hasRoom(RequestQueue queue, long nowNanos) {
-    return switch (queue.priority) {
-      case RESERVED -> true;
-      case URGENT, FOREGROUND ->
-          inFlightCount < MAX_IN_FLIGHT_COUNT && foreground.hasRoom(nowNanos);
-      case BACKGROUND ->
-          foregroundWaitingCount > 0
-              ? background.isEmpty() && nowNanos - nextBackgroundNanos >= 0
-              : background.isEmpty()
-                  || (inFlightCount < MAX_IN_FLIGHT_COUNT && background.hasRoom(nowNanos));
-    };
-  }
-
-  private @Nullable Ticket findFirstUnlessHeld(RequestQueue queue, boolean isWrite, long nowNanos) {
-    if (queue.getTickets(isWrite).isEmpty()) {
-      return null;
-    }
-    if (getProgress(isWrite).isOutage() && !queue.ignoresOutage) {
-      long intervalNanos = getOutageIntervalNanos(queue, isWrite);
-      long silenceNanos = nowNanos - (isWrite ? lastWriteStartNanos : lastReadStartNanos);
-      // A large body waits only while other writes show the end of the outage.
-      boolean isBodyPaced =
-          isWrite
-              && nowNanos - queue.nextOutageWriteNanos < 0
-              && silenceNanos < MAX_OUTAGE_SILENCE_NANOS;
-      if (silenceNanos < intervalNanos || isBodyPaced) {
-        return null;
+    Ticket oldest = null;
+    for (SequencedSet<Ticket> tickets : queue.ticketSets) {
+      Ticket first = tickets.isEmpty() ? null : tickets.getFirst();
+      if (first != null
+          && (oldest == null || first.number < oldest.number)
+          && hasRoom(first, nowNanos)
+          && !isHeldByOutage(first, nowNanos)) {
+        oldest = first;
       }
     }
-    return queue.getTickets(isWrite).getFirst();
+    return oldest;
+  }
+
+  private boolean hasRoom(Ticket ticket, long nowNanos) {
+    if (ticket.queue.priority == Priority.RESERVED) {
+      return true;
+    }
+    CongestionWindow window = getWindow(ticket.queue);
+    if (ticket.queue.priority == Priority.BACKGROUND && foregroundWaitingCount > 0) {
+      return ticket.isSmall
+          ? window.hasRoomForSmall() && nowNanos - nextSmallBackgroundNanos >= 0
+          : window.isEmpty() && nowNanos - nextLargeBackgroundNanos >= 0;
+    }
+    return window.isEmpty()
+        || (inFlightCount < MAX_IN_FLIGHT_COUNT
+            && (window.hasRoom(nowNanos) || (ticket.isSmall && window.hasRoomForSmall())));
+  }
+
+  /** Each client's first write is sent, because the outage may concern only other keys. */
+  private boolean isHeldByOutage(Ticket ticket, long nowNanos) {
+    RequestQueue queue = ticket.queue;
+    if (!getProgress(ticket.isWrite).isOutage()
+        || queue.ignoresOutage
+        || (ticket.isWrite && queue.triedOutageNumber != outageNumber)) {
+      return false;
+    }
+    long silenceNanos = nowNanos - (ticket.isWrite ? lastWriteStartNanos : lastReadStartNanos);
+    // A large body waits only while other writes show the end of the outage.
+    boolean isBodyPaced =
+        ticket.isWrite
+            && nowNanos - queue.nextOutageWriteNanos < 0
+            && silenceNanos < MAX_OUTAGE_SILENCE_NANOS;
+    return silenceNanos < getOutageIntervalNanos(queue, ticket.isWrite) || isBodyPaced;
   }
 
   private long getOutageIntervalNanos(RequestQueue queue, boolean isWrite) {
@@ -327,6 +342,9 @@ public final class RequestLimiter {
     queue.lastStartNumber = nextNumber++;
     if (ticket.isWrite) {
       lastWriteStartNanos = nowNanos;
+      if (writeProgress.isOutage()) {
+        queue.triedOutageNumber = outageNumber;
+      }
       queue.nextOutageWriteNanos = nowNanos + getBodyCost(ticket.byteCount) * OUTAGE_INTERVAL_NANOS;
     } else {
       lastReadStartNanos = nowNanos;
@@ -335,7 +353,11 @@ public final class RequestLimiter {
       long costNanos =
           TimeUnit.SECONDS.toNanos(getCost(ticket.isWrite, ticket.byteCount))
               / BACKGROUND_SETTINGS.minRate();
-      nextBackgroundNanos = nowNanos + Math.min(costNanos, MAX_BACKGROUND_PAUSE_NANOS);
+      if (ticket.isSmall) {
+        nextSmallBackgroundNanos = nowNanos + costNanos;
+      } else {
+        nextLargeBackgroundNanos = nowNanos + Math.min(costNanos, MAX_BACKGROUND_PAUSE_NANOS);
+      }
     }
     if (isForeground(ticket)) {
       urgentRunLength =
@@ -345,7 +367,7 @@ public final class RequestLimiter {
     }
     if (queue.priority != Priority.RESERVED) {
       inFlightCount++;
-      getWindow(queue).addCost(getCost(ticket.isWrite, ticket.byteCount), nowNanos);
+      getWindow(queue).addCost(getCost(ticket.isWrite, ticket.byteCount), ticket.isSmall, nowNanos);
     }
   }
 

@@ -2,11 +2,14 @@ package dev.tenure.core.bucket;
 
 import dev.tenure.core.port.Scheduler;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
+import java.util.stream.Stream;
 
 /**
  * One client's attempts that wait in the {@link RequestLimiter}. Reads and writes wait apart,
- * because an outage may concern only one of them.
+ * because an outage may concern only one of them. Small requests wait apart, so that they can pass
+ * large ones.
  *
  * <p>Thread: any, under the limiter's lock.
  */
@@ -18,6 +21,7 @@ final class RequestQueue {
     final long byteCount;
     final Runnable onStart;
     long number;
+    boolean isSmall;
 
     /** {@code byteCount} is the size of the body, or an estimate for a read. */
     Ticket(RequestQueue queue, boolean isWrite, long byteCount, Runnable onStart) {
@@ -35,8 +39,13 @@ final class RequestQueue {
   /** Whether its attempts go on in an outage, each with only its own backoff. */
   final boolean ignoresOutage;
 
-  final SequencedSet<Ticket> reads = new LinkedHashSet<>();
-  final SequencedSet<Ticket> writes = new LinkedHashSet<>();
+  /** Small and large reads, then small and large writes. */
+  final List<SequencedSet<Ticket>> ticketSets =
+      Stream.<SequencedSet<Ticket>>generate(LinkedHashSet::new).limit(4).toList();
+
+  /** The number of the outage in which it has last sent a write. */
+  long triedOutageNumber = -1;
+
   int inFlightCount;
 
   /** The attempts that have failed since the last success. Only its loop uses it. */
@@ -63,11 +72,11 @@ final class RequestQueue {
     this.nextLogNanos = nextOutageWriteNanos;
   }
 
-  SequencedSet<Ticket> getTickets(boolean isWrite) {
-    return isWrite ? writes : reads;
+  SequencedSet<Ticket> getTickets(Ticket ticket) {
+    return ticketSets.get((ticket.isWrite ? 2 : 0) + (ticket.isSmall ? 0 : 1));
   }
 
   int getWaitingCount() {
-    return reads.size() + writes.size();
+    return ticketSets.stream().mapToInt(SequencedSet::size).sum();
   }
 }

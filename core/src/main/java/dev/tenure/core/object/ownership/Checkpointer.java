@@ -417,7 +417,9 @@ final class Checkpointer {
    */
   void writeClaim(TrailingClaim claim, Consumer<Boolean> callback) {
     // Until its claims are written, a failure of this node needs two logs for each object.
-    ownership.getHost().node().backgroundBucket().expediteBackground();
+    if (!ownership.getLog().defersCheckpoints()) {
+      ownership.getHost().node().backgroundBucket().expediteBackground();
+    }
     // A long tail in the head would burden each of its readers, and be uploaded again as a chunk.
     new ManifestWriter(
             ownership.getHost().backgroundStore(),
