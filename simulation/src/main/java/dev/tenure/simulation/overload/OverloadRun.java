@@ -33,6 +33,8 @@ public final class OverloadRun {
     NODE,
     /** The bucket is down for 60 s, and one node is lost with its disk after 30 s of that. */
     OUTAGE,
+    /** The bucket is down for 60 s. */
+    BACKLOG,
     /** All boards are created at once. */
     CREATION
   }
@@ -75,9 +77,11 @@ public final class OverloadRun {
       }
       case ZONE -> cutPower(node -> node.getZone().equals(first.getZone()));
       case NODE -> cutPower(first::equals);
-      case OUTAGE -> {
+      case OUTAGE, BACKLOG -> {
         setOutage(Outage.ERROR);
-        world.schedule(OUTAGE_DURATION.toNanos() / 2, () -> cutPower(first::equals));
+        if (scenario == Scenario.OUTAGE) {
+          world.schedule(OUTAGE_DURATION.toNanos() / 2, () -> cutPower(first::equals));
+        }
         measurePhase("outage", OUTAGE_DURATION);
         setOutage(Outage.NONE);
       }
