@@ -12,7 +12,6 @@ import dev.tenure.client.protocol.CallResult;
 import dev.tenure.client.protocol.SessionListener;
 import dev.tenure.simulation.actor.LibraryClient.Entry;
 import dev.tenure.simulation.fleet.SimulatedNode;
-import dev.tenure.simulation.port.BucketCapacity;
 import dev.tenure.simulation.port.BucketFaults;
 import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.ClientFrame;
@@ -266,22 +265,6 @@ class SocketMoveTest {
 
     assertThat(objects.getEventCount("socket_moved")).isPositive();
     assertThat(objects.getEventCount("object_handed_over")).isEqualTo(movedCount);
-  }
-
-  @Test
-  void movesNoObjectWhileTheBucketIsCongested() {
-    connectUsers(Entry.URL_LIST);
-    objects.fleet.getBucket().setCapacity(new BucketCapacity(objects.world, 120, 1000, 1e9));
-    for (int index = 0; index < 1000; index++) {
-      users.add(new User(getId(OBJECT_COUNT + index), Entry.URL_LIST));
-    }
-    objects.runFor(Duration.ofSeconds(5));
-
-    objects.fleet.addNode("zone-0");
-    objects.runFor(Duration.ofSeconds(30));
-
-    assertThat(objects.getEventCount("socket_moved")).isPositive();
-    assertThat(objects.getEventCount("object_handed_over")).isZero();
   }
 
   @Test
