@@ -23,7 +23,7 @@ public final class SimulatedProcess implements Scheduler {
 
   private final World world;
   private final String name;
-  private final long monotonicOffsetNanos;
+  private long monotonicOffsetNanos;
   private final ArrayDeque<Runnable> backlog = new ArrayDeque<>();
   private final ArrayDeque<Turn> turns = new ArrayDeque<>();
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
@@ -54,7 +54,6 @@ public final class SimulatedProcess implements Scheduler {
     this.world = root.world;
     this.name = root.name + "/" + root.shardLoops.size();
     this.root = root;
-    this.monotonicOffsetNanos = root.monotonicOffsetNanos;
   }
 
   public SimulatedProcess addShardLoop() {
@@ -118,6 +117,12 @@ public final class SimulatedProcess implements Scheduler {
     outvotedOffsetMillis = offsetMillis;
   }
 
+  /** Advances this process's clocks alone, as if the running step had computed for that long. */
+  public void addComputeMillis(long millis) {
+    root.wallOffsetMillis += millis;
+    root.monotonicOffsetNanos += millis * 1_000_000;
+  }
+
   /** Sets the share of turns that block, and so leave the loop and complete later. */
   public void setSlowTurnRate(double rate) {
     slowTurnRate = rate;
@@ -158,7 +163,7 @@ public final class SimulatedProcess implements Scheduler {
   @Override
   public long getMonotonicNanos() {
     stepCallCount++;
-    return world.getNowNanos() + monotonicOffsetNanos;
+    return world.getNowNanos() + root.monotonicOffsetNanos;
   }
 
   @Override

@@ -25,6 +25,12 @@ import org.slf4j.LoggerFactory;
 public final class ObjectTurn implements Turn {
   private static final Logger LOGGER = LoggerFactory.getLogger(ObjectTurn.class);
 
+  /**
+   * How long a turn on the shard takes further items. A longer batch of short items would be
+   * detached like a slow handler, at the cost of a thread.
+   */
+  private static final long SLICE_NANOS = Duration.ofMillis(1).toNanos();
+
   /** How long a turn that starts detached takes further items. */
   private static final long SLOW_SLICE_NANOS = Duration.ofMillis(10).toNanos();
 
@@ -105,13 +111,22 @@ public final class ObjectTurn implements Turn {
         }
         stepCount++;
         runtime.execute(work != null ? work : items[startedCount++]);
-        if (shouldEnd || output.isFull() || runtime.getMemory().hasReservation()) {
+        if (shouldEnd
+            || output.isFull()
+            || runtime.getMemory().hasReservation()
+            || hasUsedSlice()) {
           return;
         }
       }
     } catch (Throwable thrown) {
       hostFailure = thrown;
     }
+  }
+
+  private boolean hasUsedSlice() {
+    return !isSlow
+        && startedCount < items.length
+        && actor.getScheduler().getMonotonicNanos() - startNanos >= SLICE_NANOS;
   }
 
   @Override
