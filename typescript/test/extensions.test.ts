@@ -1,7 +1,7 @@
 /** What Tenure adds to Cloudflare's API, and where it differs. */
 import { decodeText, TenureClient } from '@tenure/client';
 import { once } from 'node:events';
-import { readFileSync } from 'node:fs';
+import { readdirSync, readFileSync } from 'node:fs';
 import { createServer, request, type IncomingMessage } from 'node:http';
 import type { AddressInfo } from 'node:net';
 import { join } from 'node:path';
@@ -12,6 +12,12 @@ import { PlainClient } from './plain-client.js';
 
 const PROJECT_DIRECTORY = join(import.meta.dirname, 'tenure-application');
 const cluster = new DevCluster();
+
+function isStopped(pid: number): boolean {
+  return readdirSync(`/proc/${pid}/task`).every((threadId) =>
+    readFileSync(`/proc/${pid}/task/${threadId}/stat`, 'utf8').includes(') T '),
+  );
+}
 
 beforeAll(() =>
   cluster.start(['--app', PROJECT_DIRECTORY, '--', '--setting', 'GREETING=from the node']),
@@ -226,8 +232,11 @@ test('sends an outbound request only after the write before it is durable', asyn
 
   await cluster.setBucketFaults({ outage: 'hang' });
   signalOthers('SIGSTOP');
-  const response = fetch(url);
+  let response: Promise<Response>;
   try {
+    // The signal stops each thread only when it next runs, and until then it can acknowledge.
+    await expect.poll(() => others.every(({ pid }) => isStopped(pid))).toBe(true);
+    response = fetch(url);
     await expect.poll(countCalls, { interval: 200 }).toBe(2);
   } finally {
     isDurabilityPossible = true;

@@ -294,6 +294,8 @@ final class ObjectFleet {
       }
       node.setDirectory(fleet.createDataDirectory());
     }
+    // An upload that is still in flight must also fail, or its writes would not be lost.
+    runFor(Duration.ofSeconds(1));
     setUnavailablePrefix(null);
     fleet.getNodes().forEach(SimulatedNode::start);
     runFor(Duration.ofMinutes(12));
