@@ -50,6 +50,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -70,6 +71,7 @@ public final class Node implements AdminBackend {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final long REPAIR_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long TAKEOVER_CHECK_TIMEOUT_MILLIS = 2000;
+  private static final long TAKEOVER_POLL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long UNREGISTER_TIMEOUT_SECONDS = 5;
 
   private final NodeConfig config;
@@ -82,6 +84,7 @@ public final class Node implements AdminBackend {
   private final StartTimeline timeline = new StartTimeline();
 
   private final CompletableFuture<TakeoverCheck.Result> takeover;
+  private final @Nullable SocketHints hints;
 
   private final HostPort peerAddress;
   private final CompletableFuture<String> shutdownRequest = new CompletableFuture<>();
@@ -105,11 +108,11 @@ public final class Node implements AdminBackend {
     timeline.recordPhaseEnd("adapters");
     ClusterConfig logConfig = createCoreConfig("").cluster();
     journal = callOnLoop(() -> JournalLoader.start(logConfig, adapters.ports()));
-    Optional<SocketHints> hints = SocketHints.load(adapters.dataDirectory().getSocketHintPath());
+    hints = SocketHints.load(adapters.dataDirectory().getSocketHintPath()).orElse(null);
     takeover =
-        hints
-            .map(this::detectTakeover)
-            .orElse(CompletableFuture.completedFuture(TakeoverCheck.Result.TAKEN_OVER));
+        hints == null
+            ? CompletableFuture.completedFuture(TakeoverCheck.Result.TAKEN_OVER)
+            : detectTakeover(hints);
     try {
       Path path = config.getApplicationJar();
       if (ApplicationJar.hasEntry(path, Bundle.MANIFEST_NAME)) {
@@ -133,7 +136,7 @@ public final class Node implements AdminBackend {
               memory,
               adapters.metrics().getTracer(),
               adapters.metrics(),
-              hints.orElse(null));
+              hints);
     } catch (IOException e) {
       throw new OperatorException(String.valueOf(e.getMessage()), e);
     }
@@ -160,10 +163,15 @@ public final class Node implements AdminBackend {
         Files.exists(node.adapters.dataDirectory().getJournalPath().resolve(DiskIdentity.FILE_NAME))
             ? node.loadDiskIdentity(origin)
             : null;
-    node.openClientPort();
+    CompletableFuture<Void> holdDecision = node.openClientPort();
     node.timeline.recordPhaseEnd("ports");
     node.adapters.probe().waitUntilPassed();
     node.timeline.recordPhaseEnd("storeProbe");
+    // Not before the probe: during a write outage the log stays open, but this node cannot serve.
+    var _ =
+        holdDecision.thenRunAsync(
+            () -> node.renewHold(node.adapters.createAdminBucketClient()),
+            node.adapters.loops().log()::execute);
     DiskIdentity.Loaded loaded =
         switch ((earlyIdentity != null ? earlyIdentity : node.loadDiskIdentity(origin)).join()) {
           case DiskIdentity.Loaded result -> result;
@@ -207,10 +215,11 @@ public final class Node implements AdminBackend {
 
   /**
    * A closed port refuses clients at no cost, so it stays closed until they can be told to wait.
+   * The result completes once the hold has begun or is ruled out.
    */
-  private void openClientPort() {
-    takeover
-        .thenAccept(
+  private CompletableFuture<Void> openClientPort() {
+    CompletableFuture<Void> holdDecision =
+        takeover.thenAccept(
             result -> {
               if (result != TakeoverCheck.Result.TAKEN_OVER) {
                 gateway.beginHolding();
@@ -218,11 +227,32 @@ public final class Node implements AdminBackend {
               if (result == TakeoverCheck.Result.LOG_OPEN) {
                 CompilerPriority.startLowering();
               }
-            })
+            });
+    holdDecision
         .copy()
         .completeOnTimeout(null, TAKEOVER_CHECK_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
         .join();
     gateway.openPort();
+    return holdDecision;
+  }
+
+  /** Runs on the log's loop, until a takeover or until the bucket stops answering. */
+  private void renewHold(BucketClient bucket) {
+    if (hints == null || !gateway.renewHold()) {
+      return;
+    }
+    UUID diskId = hints.getDiskId();
+    Consumer<TakeoverCheck.Result> onResult =
+        result -> {
+          if (result != TakeoverCheck.Result.TAKEN_OVER) {
+            renewHold(bucket);
+          }
+        };
+    adapters
+        .loops()
+        .log()
+        .schedule(
+            TAKEOVER_POLL_NANOS, () -> TakeoverCheck.detectTakeover(bucket, diskId, onResult));
   }
 
   private void handlePhaseEnd(StartPhase phase, CoreNode core, DiskIdentity identity) {

@@ -51,6 +51,7 @@ public final class Gateway implements AutoCloseable {
 
   private static final int ACCEPT_BACKLOG = 4096;
   private static final long FLEET_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long MISSING_PEER_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long CLOSE_TIMEOUT_SECONDS = 10;
 
   /**
@@ -141,6 +142,11 @@ public final class Gateway implements AutoCloseable {
     context.admission.beginHolding();
   }
 
+  /** Still no other node has taken over. Returns whether the hold needs a further renewal. */
+  public boolean renewHold() {
+    return context.admission.renewHold();
+  }
+
   /**
    * Opens the sessions of {@code tenure.v1} sockets from now on, and stores the next hints. It is
    * called on the log's loop.
@@ -155,6 +161,8 @@ public final class Gateway implements AutoCloseable {
   private void pollFleetSize(Supplier<FleetSize> fleetSize) {
     if (context.admission.updateFleetSize(fleetSize.get())) {
       context.loop.schedule(FLEET_POLL_NANOS, () -> pollFleetSize(fleetSize));
+    } else if (context.admission.isHolding()) {
+      context.loop.schedule(MISSING_PEER_POLL_NANOS, () -> pollFleetSize(fleetSize));
     }
   }
 

@@ -23,6 +23,9 @@ final class SocketAdmission {
   /** After this time another node may well have taken over, so the clients search again. */
   static final Duration HOLD_TIMEOUT = Duration.ofSeconds(30);
 
+  /** Before the node serves, a hold ends this long after the last {@link #renewHold}. */
+  static final Duration RENEWAL_TIMEOUT = Duration.ofSeconds(5);
+
   /** How long the first nodes that serve leave the other sockets to nodes that are starting. */
   static final Duration FLEET_TIMEOUT = Duration.ofSeconds(5);
 
@@ -57,10 +60,13 @@ final class SocketAdmission {
   private final LongSupplier nanoClock;
   private final Set<Integer> returnedIndexes = ConcurrentHashMap.newKeySet();
   private volatile long holdDeadlineNanos;
+  private volatile long lastRenewalNanos;
   private volatile long lastReturnNanos;
   private long servingSinceNanos;
+  private long maxListedCount;
   private volatile boolean isServing;
   private volatile boolean admitsOtherObjects;
+  private volatile boolean isPeerMissing;
 
   SocketAdmission(SlowStart slowStart, @Nullable SocketHints hints, LongSupplier nanoClock) {
     this.slowStart = slowStart;
@@ -72,7 +78,17 @@ final class SocketAdmission {
   /** No other node has taken over from the previous process. */
   void beginHolding() {
     lastReturnNanos = nanoClock.getAsLong();
+    lastRenewalNanos = lastReturnNanos;
     holdDeadlineNanos = lastReturnNanos + HOLD_TIMEOUT.toNanos();
+  }
+
+  /** Still no other node has taken over. Returns whether the hold needs a further renewal. */
+  boolean renewHold() {
+    if (isServing || !isHolding()) {
+      return false;
+    }
+    lastRenewalNanos = nanoClock.getAsLong();
+    return true;
   }
 
   /** The first incarnation has joined the cluster. */
@@ -82,8 +98,8 @@ final class SocketAdmission {
   }
 
   /**
-   * Follows {@link #beginServing} on its thread, and returns whether it needs a further call. While
-   * this node's own clients are still arriving, so are those of the others.
+   * Follows {@link #beginServing} on its thread, and returns whether other objects' sockets are
+   * still delayed. While this node's own clients are still arriving, so are those of the others.
    */
   boolean updateFleetSize(FleetSize fleet) {
     long nowNanos = nanoClock.getAsLong();
@@ -95,6 +111,9 @@ final class SocketAdmission {
             || servingNanos >= CLIENT_TIMEOUT.toNanos();
     admitsOtherObjects =
         !isHolding() || fleet.listedCount() <= 1 || (haveNodesReturned && haveClientsReturned);
+    // A failed peer is no longer listed once its log is drained.
+    maxListedCount = Math.max(maxListedCount, fleet.listedCount());
+    isPeerMissing = fleet.servingCount() < maxListedCount;
     return !admitsOtherObjects;
   }
 
@@ -112,7 +131,9 @@ final class SocketAdmission {
   }
 
   boolean isHolding() {
-    return nanoClock.getAsLong() - holdDeadlineNanos < 0;
+    long nowNanos = nanoClock.getAsLong();
+    return nowNanos - holdDeadlineNanos < 0
+        && (isServing || nowNanos - lastRenewalNanos < RENEWAL_TIMEOUT.toNanos());
   }
 
   boolean isServing() {
@@ -139,9 +160,12 @@ final class SocketAdmission {
         : HostError.of(ErrorCode.UNAVAILABLE, "not ready: the node is starting; use another");
   }
 
-  /** A hedge would get Ready before its primary socket's Welcome, and then stay here. */
+  /**
+   * A hedge would get Ready before its primary socket's Welcome, and then stay here. While a peer
+   * is missing, the primary socket may be on that peer, so the hedge is admitted.
+   */
   boolean isMisplacedHedge(ObjectId objectId, ClientFrame.Hello hello) {
-    return hello.isStandby() && !isOwnObject(objectId);
+    return hello.isStandby() && !isPeerMissing && !isOwnObject(objectId);
   }
 
   /** The delay grows with the client's {@code attemptNumber}, which also counts its hedges. */

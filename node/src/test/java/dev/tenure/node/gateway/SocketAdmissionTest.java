@@ -3,8 +3,10 @@ package dev.tenure.node.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
 import dev.tenure.core.FleetSize;
 import dev.tenure.node.gateway.SocketAdmission.Decision;
+import dev.tenure.wire.ClientFrame;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -87,6 +89,40 @@ final class SocketAdmissionTest {
     }
 
     assertThat(admission.updateFleetSize(fleet)).isFalse();
+  }
+
+  @Test
+  void endsTheHoldWithoutRenewalsUnlessItServes() {
+    admission.beginHolding();
+    for (int index = 0; index < 3; index++) {
+      nowNanos += SocketAdmission.RENEWAL_TIMEOUT.toNanos() - 1;
+      assertThat(decideSocket(OWN_IDS.getFirst())).isEqualTo(Decision.HOLD);
+      assertThat(admission.renewHold()).isTrue();
+    }
+
+    nowNanos += SocketAdmission.RENEWAL_TIMEOUT.toNanos();
+    assertThat(decideSocket(OWN_IDS.getFirst())).isEqualTo(Decision.REFUSE);
+
+    admission.beginServing();
+    assertThat(decideSocket(OWN_IDS.getFirst())).isEqualTo(Decision.HOLD);
+    assertThat(admission.renewHold()).isFalse();
+  }
+
+  @Test
+  void admitsHedgesForOtherObjectsOnlyWhileAPeerIsMissing() {
+    var hedge =
+        new ClientFrame.Hello(
+            "library", "", Position.START, 0, 0, List.of(), "", true, true, 0, true, 1, false);
+    admission.beginHolding();
+    admission.beginServing();
+    nowNanos += SocketAdmission.CLIENT_TIMEOUT.toNanos();
+
+    admission.updateFleetSize(new FleetSize(60, 60));
+    assertThat(admission.isMisplacedHedge(OTHER_ID, hedge)).isTrue();
+    admission.updateFleetSize(new FleetSize(60, 59));
+    assertThat(admission.isMisplacedHedge(OTHER_ID, hedge)).isFalse();
+    admission.updateFleetSize(new FleetSize(59, 59));
+    assertThat(admission.isMisplacedHedge(OTHER_ID, hedge)).isFalse();
   }
 
   @Test

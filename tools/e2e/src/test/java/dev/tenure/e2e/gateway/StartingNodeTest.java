@@ -24,6 +24,9 @@ final class StartingNodeTest {
   private static final String TARGET = "/objects/echo/a";
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
+  /** Between the renewal timeout of 5 s and the hold's timeout of 30 s. */
+  private static final Duration HOLD_END_TIMEOUT = Duration.ofSeconds(20);
+
   @TempDir private Path directory;
 
   @Test
@@ -31,7 +34,7 @@ final class StartingNodeTest {
     try (LocalCluster cluster = startCluster(1)) {
       LocalNode node = cluster.getNodes().getFirst();
       killNodeWithSocket(node);
-      startWithoutBucketWrites(cluster, node);
+      startWithoutLeaseWrites(cluster, node);
       Polling.waitUntil("the node holds sockets", TIMEOUT, () -> requestUpgrade(node) == 101);
 
       try (RawConnection own = RawConnection.openWebSocket(node, TARGET, RawConnection.FRAMED);
@@ -81,11 +84,50 @@ final class StartingNodeTest {
           TIMEOUT,
           () ->
               cluster.getNodes().stream().anyMatch(peer -> peer.readLog().contains("log closed")));
-      startWithoutBucketWrites(cluster, node);
+      startWithoutLeaseWrites(cluster, node);
       Polling.waitUntil("the port is open", TIMEOUT, () -> requestUpgrade(node) != 0);
 
       assertThat(requestUpgrade(node)).isEqualTo(503);
     }
+  }
+
+  @Test
+  void endsTheHoldIfTheBucketStopsAnswering() throws IOException {
+    try (LocalCluster cluster = startCluster(1)) {
+      LocalNode node = cluster.getNodes().getFirst();
+      killNodeWithSocket(node);
+      startWithoutLeaseWrites(cluster, node);
+      Polling.waitUntil("the node holds sockets", TIMEOUT, () -> requestUpgrade(node) == 101);
+
+      try (RawConnection own = RawConnection.openWebSocket(node, TARGET, RawConnection.FRAMED)) {
+        own.writeFrames(createLibraryHello());
+        cluster.getEmulator().setFaults("{\"outage\": \"error\"}");
+
+        // The renewal timeout of 5 s allows 5 Pongs, and the hold's timeout of 30 s about 20.
+        assertThat(countPongsUntilClose(own)).isLessThan(12);
+      }
+    }
+  }
+
+  @Test
+  void endsTheHoldDuringAWriteOutage() throws IOException {
+    try (LocalCluster cluster = startCluster(1)) {
+      LocalNode node = cluster.getNodes().getFirst();
+      killNodeWithSocket(node);
+      startWithoutWrites(cluster, node, LocalCluster.KEY_PREFIX);
+      Polling.waitUntil("the node holds sockets", TIMEOUT, () -> requestUpgrade(node) == 101);
+
+      Polling.waitUntil(
+          "the node refuses sockets", HOLD_END_TIMEOUT, () -> requestUpgrade(node) == 503);
+    }
+  }
+
+  private static int countPongsUntilClose(RawConnection socket) throws IOException {
+    int pongCount = 0;
+    while (socket.readFrame(ServerFrame.class) instanceof ServerFrame.Pong) {
+      pongCount++;
+    }
+    return pongCount;
   }
 
   private static ClientFrame.Hello createLibraryHello() {
@@ -112,10 +154,16 @@ final class StartingNodeTest {
     }
   }
 
-  private static void startWithoutBucketWrites(LocalCluster cluster, LocalNode node) {
-    cluster
-        .getEmulator()
-        .setFaults("{\"outage\": \"writes\", \"nodes\": [\"%s\"]}".formatted(node.getName()));
+  private static void startWithoutLeaseWrites(LocalCluster cluster, LocalNode node) {
+    startWithoutWrites(cluster, node, LocalCluster.KEY_PREFIX + "leases/");
+  }
+
+  private static void startWithoutWrites(LocalCluster cluster, LocalNode node, String keyPrefix) {
+    String faults =
+        """
+        {"rules": [{"keyPrefix": "%s", "nodes": ["%s"], "operations": ["PUT"], "outage": "error"}]}
+        """;
+    cluster.getEmulator().setFaults(faults.formatted(keyPrefix, node.getName()));
     node.start();
   }
 
