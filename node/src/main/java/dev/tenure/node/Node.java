@@ -244,7 +244,9 @@ public final class Node implements AdminBackend {
     UUID diskId = hints.getDiskId();
     Consumer<TakeoverCheck.Result> onResult =
         result -> {
-          if (result != TakeoverCheck.Result.TAKEN_OVER) {
+          if (result == TakeoverCheck.Result.TAKEN_OVER) {
+            gateway.recordTakeover();
+          } else {
             renewHold(bucket);
           }
         };

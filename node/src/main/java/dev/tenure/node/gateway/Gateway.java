@@ -147,6 +147,11 @@ public final class Gateway implements AutoCloseable {
     return context.admission.renewHold();
   }
 
+  /** Another node has taken over, which ends the hold unless this node serves. */
+  public void recordTakeover() {
+    context.admission.recordTakeover();
+  }
+
   /**
    * Opens the sessions of {@code tenure.v1} sockets from now on, and stores the next hints. It is
    * called on the log's loop.

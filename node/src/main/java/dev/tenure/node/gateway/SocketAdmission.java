@@ -91,6 +91,11 @@ final class SocketAdmission {
     return true;
   }
 
+  /** Another node has taken over, which ends the hold unless this node serves. */
+  void recordTakeover() {
+    lastRenewalNanos = nanoClock.getAsLong() - RENEWAL_TIMEOUT.toNanos();
+  }
+
   /** The first incarnation has joined the cluster. */
   void beginServing() {
     servingSinceNanos = nanoClock.getAsLong();

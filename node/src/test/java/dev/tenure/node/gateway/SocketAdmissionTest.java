@@ -109,6 +109,16 @@ final class SocketAdmissionTest {
   }
 
   @Test
+  void endsTheHoldAtATakeover() {
+    admission.beginHolding();
+
+    admission.recordTakeover();
+
+    assertThat(admission.renewHold()).isFalse();
+    assertThat(decideSocket(OWN_IDS.getFirst())).isEqualTo(Decision.REFUSE);
+  }
+
+  @Test
   void admitsHedgesForOtherObjectsOnlyWhileAPeerIsMissing() {
     var hedge =
         new ClientFrame.Hello(
