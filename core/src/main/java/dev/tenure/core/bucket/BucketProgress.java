@@ -39,6 +39,14 @@ public final class BucketProgress {
     return lastSuccessNanos;
   }
 
+  /**
+   * Records that a probe's request has succeeded. That ends the silence but no outage, because the
+   * keys of real requests may still fail.
+   */
+  public synchronized void recordProbeSuccess(long nowNanos) {
+    lastSuccessNanos = nowNanos;
+  }
+
   synchronized void recordSuccess(long nowNanos) {
     lastSuccessNanos = nowNanos;
     failedKey = null;

@@ -36,6 +36,9 @@ public final class BucketFaults {
   /** Every request for a key with this prefix gets a 503. */
   public @Nullable String unavailablePrefix;
 
+  /** Every write or deletion of a key with this prefix gets a 503. */
+  public @Nullable String unwritablePrefix;
+
   /** A read of a key with this prefix gets an error page with status 200, and a write gets 405. */
   public @Nullable String errorPagePrefix;
 
@@ -60,6 +63,7 @@ public final class BucketFaults {
     slowDownRate = 0;
     conflictingPrefix = null;
     unavailablePrefix = null;
+    unwritablePrefix = null;
     errorPagePrefix = null;
     failingMethod = null;
     maxBodyBytes = Integer.MAX_VALUE;

@@ -140,6 +140,7 @@ public final class SimulatedBucket implements Bucket {
               fail(new Failure(0, "connection reset"));
             } else if (faults.outage == Outage.ERROR
                 || (faults.outage == Outage.WRITES && isWrite)
+                || (isWrite && hasPrefix(key, faults.unwritablePrefix))
                 || hasPrefix(key, faults.unavailablePrefix)) {
               fail(new Failure(503, "ServiceUnavailable"));
             } else if (world.drawChance(faults.slowDownRate)) {

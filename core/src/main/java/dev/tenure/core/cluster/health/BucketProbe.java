@@ -87,6 +87,10 @@ final class BucketProbe {
           new byte[bodyBytes],
           answer -> {
             memory.release();
+            if (answer instanceof Bucket.Stored) {
+              // An idle node writes only its lease, and would refuse lookups if only that fails.
+              context.leaseBucket().getWriteProgress().recordProbeSuccess(context.getNowNanos());
+            }
             result = answer instanceof Bucket.Rejected ? Result.REJECTED : result;
             continueAfter(answer, this::readKey);
           });
