@@ -90,6 +90,9 @@ public final class BucketSession implements AutoCloseable {
   /** S3 answers 301 for a bucket in another region. */
   private static final Set<Integer> REFUSAL_STATUSES = Set.of(301, 400, 401, 403, 404);
 
+  private static final Bucket.Failure UNSETTLED_WRITE =
+      new Bucket.Failure(409, "conditional writes are rejected, although their keys are unchanged");
+
   private static final int MAX_READ_ATTEMPTS = 20;
   private static final int SPOOL_BUFFER_BYTES = 16 << 20;
 
@@ -123,6 +126,17 @@ public final class BucketSession implements AutoCloseable {
     bucket =
         new BucketClient(
             port, loop, random, MAX_CONCURRENT_REQUESTS, BucketClient.Urgency.BACKGROUND);
+    bucket.setAttemptObserver(
+        new PrefixFailureDetector(
+            OUTAGE_TIMEOUT_NANOS,
+            loop,
+            (prefix, failure) ->
+                outage =
+                    "requests to %s keep failing: %s (keys %s*)"
+                        .formatted(
+                            config.url(),
+                            Objects.requireNonNullElse(failure, UNSETTLED_WRITE).reason(),
+                            prefix)));
     store = new HistoryStore(bucket, loop, random);
     histories = new BucketHistories(store, new BucketHistories.Scope(objectFilter, spool));
     loop.execute(() -> watchFailures(loop.getMonotonicNanos(), 0));
@@ -603,10 +617,7 @@ public final class BucketSession implements AutoCloseable {
     if (bucket.getConsecutiveFailureCount() > 0) {
       return bucket.getLastFailure();
     }
-    return bucket.hasRetriedSinceSuccess()
-        ? new Bucket.Failure(
-            409, "conditional writes are rejected, although their keys are unchanged")
-        : null;
+    return bucket.hasRetriedSinceSuccess() ? UNSETTLED_WRITE : null;
   }
 
   private void watchFailures(long healthyNanos, int previousFailureCount) {

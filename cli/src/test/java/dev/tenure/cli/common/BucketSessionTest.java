@@ -18,9 +18,13 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a command gives up on its bucket, in virtual time. */
 class BucketSessionTest {
+  private static final String FAILING_KEY = "history/chunk";
+
   private final World world = new World(1, null);
   private final SimulatedProcess loop = new SimulatedProcess(world, "cli");
 
@@ -37,14 +41,45 @@ class BucketSessionTest {
     assertThat(Duration.ofNanos(world.getNowNanos()).toSeconds()).isBetween(30L, 36L);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 503})
+  void reportsAFailingPrefixAlthoughAnotherOneAnswers(int status) {
+    BucketSession session = openSession(new PrefixFailingBucket(status));
+    readPeriodically(session, "holds/hold");
+
+    assertThatThrownBy(() -> session.readKey(FAILING_KEY))
+        .hasMessageContaining("keep failing")
+        .hasMessageContaining("injected");
+
+    assertThat(Duration.ofNanos(world.getNowNanos()).toSeconds()).isBetween(30L, 38L);
+  }
+
+  @Test
+  void retriesAKeyWhileOthersOfItsPrefixAreAnswered() {
+    BucketSession session = openSession(new PrefixFailingBucket(0));
+    readPeriodically(session, "history/other");
+
+    assertThat(session.readKey(FAILING_KEY)).isEmpty();
+  }
+
+  private void readPeriodically(BucketSession session, String key) {
+    loop.schedule(
+        TimeUnit.SECONDS.toNanos(10),
+        () -> session.getBucketClient().get(key, _ -> readPeriodically(session, key)));
+  }
+
   private Optional<Bucket.Found> readKey(Bucket bucket) {
+    return openSession(bucket).readKey("key");
+  }
+
+  private BucketSession openSession(Bucket bucket) {
     var config = S3Config.createWithKey("s3://tenure/test", URI.create("http://store"), "a", "b");
     return ScopedValue.where(CommandEnvironment.CURRENT, new SimulatedEnvironment(bucket))
-        .call(() -> BucketSession.openPossiblyEmpty(config).readKey("key"));
+        .call(() -> BucketSession.openPossiblyEmpty(config));
   }
 
   /** Its first reads time out, and the next one takes a minute. */
-  private final class SlowBucket implements Bucket {
+  private final class SlowBucket extends ReadOnlyBucket {
     private int remainingTimeoutCount;
 
     SlowBucket(int timeoutCount) {
@@ -58,7 +93,26 @@ class BucketSessionTest {
           TimeUnit.SECONDS.toNanos(timesOut ? 2 : 60),
           () -> callback.accept(timesOut ? new Failure(0, "timeout") : new Absent()));
     }
+  }
 
+  /** Reads of {@link #FAILING_KEY} fail with {@code status} for two minutes. */
+  private final class PrefixFailingBucket extends ReadOnlyBucket {
+    private final int status;
+
+    PrefixFailingBucket(int status) {
+      this.status = status;
+    }
+
+    @Override
+    public void get(String key, Consumer<GetResult> callback) {
+      boolean fails = key.equals(FAILING_KEY) && world.getNowNanos() < TimeUnit.MINUTES.toNanos(2);
+      loop.schedule(
+          TimeUnit.MILLISECONDS.toNanos(fails ? 2000 : 10),
+          () -> callback.accept(fails ? new Failure(status, "injected") : new Absent()));
+    }
+  }
+
+  private abstract static class ReadOnlyBucket implements Bucket {
     @Override
     public void putConditionally(
         String key, @Nullable String expectedEtag, byte[] body, Consumer<PutResult> callback) {}

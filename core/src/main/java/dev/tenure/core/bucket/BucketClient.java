@@ -89,6 +89,17 @@ public final class BucketClient {
     boolean isDone();
   }
 
+  /** Is told the outcome of each attempt, on the loop. */
+  public interface AttemptObserver {
+    void recordSuccess(String key, boolean isWrite);
+
+    /**
+     * @param failure null if the bucket has answered the attempt without settling it
+     * @param retryingNanos the time since the operation's first attempt ended
+     */
+    void recordRetry(String key, boolean isWrite, @Nullable Failure failure, long retryingNanos);
+  }
+
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final RequestLimiter limiter;
@@ -207,6 +218,11 @@ public final class BucketClient {
         List.copyOf(client.waitingOperations).forEach(Operation::resubmitAttempt);
       }
     }
+  }
+
+  /** Applies to every client of the same limiter. */
+  public void setAttemptObserver(AttemptObserver observer) {
+    limiter.attemptObserver = observer;
   }
 
   /** Describes the reads of the whole node. */
@@ -432,6 +448,7 @@ public final class BucketClient {
     private long backoffNanos = MIN_BACKOFF_NANOS;
     private @Nullable Consumer<Failure> onExhausted;
     private int failureCount;
+    private @Nullable Long firstRetryNanos;
     private boolean done;
 
     Operation(Request request, Attempt<T> attempt, Consumer<T> callback) {
@@ -452,6 +469,17 @@ public final class BucketClient {
       if (waitingTicket != null && limiter.cancel(waitingTicket)) {
         waitingTicket = null;
         submitAttempt();
+      }
+    }
+
+    private void reportRetry(@Nullable Failure failure) {
+      AttemptObserver observer = limiter.attemptObserver;
+      if (observer != null) {
+        long nowNanos = scheduler.getMonotonicNanos();
+        if (firstRetryNanos == null) {
+          firstRetryNanos = nowNanos;
+        }
+        observer.recordRetry(request.key(), request.isWrite(), failure, nowNanos - firstRetryNanos);
       }
     }
 
@@ -501,6 +529,9 @@ public final class BucketClient {
       public void succeed(T result) {
         ticket.queue.consecutiveFailureCount = 0;
         hasRetriedSinceSuccess = false;
+        if (limiter.attemptObserver instanceof AttemptObserver observer) {
+          observer.recordSuccess(request.key(), request.isWrite());
+        }
         limiter.release(ticket);
         if (!done) {
           cancel();
@@ -526,7 +557,7 @@ public final class BucketClient {
               failure.status(),
               failure.reason());
         }
-        retry();
+        scheduleRetry(failure);
         if (onExhausted != null && !done && failureCount >= MAX_GET_FAILURE_COUNT) {
           cancel();
           onExhausted.accept(failure);
@@ -535,6 +566,10 @@ public final class BucketClient {
 
       @Override
       public void retry() {
+        scheduleRetry(null);
+      }
+
+      private void scheduleRetry(@Nullable Failure failure) {
         inFlightCount--;
         if (ticket.queue.consecutiveFailureCount >= PACED_FAILURE_COUNT
             && ticket.queue.priority != Priority.RESERVED
@@ -547,6 +582,7 @@ public final class BucketClient {
         if (!done) {
           hasRetriedSinceSuccess = true;
           retryCount++;
+          reportRetry(failure);
           timer.cancel();
           timer =
               scheduler.schedule(

@@ -77,6 +77,9 @@ public final class RequestLimiter {
 
   private boolean hasOutageTimer;
 
+  /** Only a command sets it, before its first request. */
+  volatile BucketClient.@Nullable AttemptObserver attemptObserver;
+
   public RequestLimiter(Bucket bucket, long nowNanos) {
     this(bucket, nowNanos, true);
   }
