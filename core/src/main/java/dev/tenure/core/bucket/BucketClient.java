@@ -94,6 +94,8 @@ public final class BucketClient {
     void recordSuccess(String key, boolean isWrite);
 
     /**
+     * Records an attempt after which its operation is repeated.
+     *
      * @param failure null if the bucket has answered the attempt without settling it
      * @param retryingNanos the time since the operation's first attempt ended
      */
@@ -529,7 +531,8 @@ public final class BucketClient {
       public void succeed(T result) {
         ticket.queue.consecutiveFailureCount = 0;
         hasRetriedSinceSuccess = false;
-        if (limiter.attemptObserver instanceof AttemptObserver observer) {
+        AttemptObserver observer = limiter.attemptObserver;
+        if (observer != null) {
           observer.recordSuccess(request.key(), request.isWrite());
         }
         limiter.release(ticket);
