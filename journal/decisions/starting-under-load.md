@@ -27,6 +27,9 @@ The one accepting thread had a quarter of a core, and served 250 of 1,500 connec
 Ready before the primary socket's Welcome. Now the node also waits until its own sockets stop returning, refuses hedges for other objects, answers with the
 handshake, and drops upgrades whose clients have left. It has two such threads on four cores.
 
+**Wrong guess:** that one check at the start justifies a hold of 30 s. It [now needs renewals](../bugs/starting-node-held-clients-without-serving.md), and
+[hedges are admitted while a peer is missing](../bugs/hedges-refused-after-a-restart.md).
+
 ## The journal
 
 | Option | Result |

@@ -1,3 +1,5 @@
+import { once } from 'node:events';
+import { createServer, type AddressInfo, type Socket } from 'node:net';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { expect, onTestFinished, test, vi } from 'vitest';
 import { expectFailure } from '../../../tools/testing/src/main/typescript/expect-failure.js';
@@ -83,6 +85,30 @@ test('draws no delay for the first reconnection with a pending write', async () 
 
   await answer;
   expect(delayMillis).toBe(0);
+});
+
+/** Returns the URL of a node whose handshakes stay queued, and adds its connections to `sockets`. */
+async function startSaturatedNode(sockets: Socket[]): Promise<string> {
+  const server = createServer((socket) => sockets.push(socket.on('error', () => undefined)));
+  onTestFinished(() => {
+    sockets.forEach((socket) => socket.destroy());
+    server.close();
+  });
+  await once(server.listen(0, '127.0.0.1'), 'listening');
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+test('makes few connections while the handshakes of all nodes are queued', async () => {
+  const sockets: Socket[] = [];
+  const urls = await Promise.all([1, 2, 3].map(() => startSaturatedNode(sockets)));
+  await startClient({ urls });
+
+  const deadlineMillis = performance.now() + 8000;
+  await waitUntil(() => sockets.length > 3 || performance.now() > deadlineMillis);
+
+  await expectFailure('connections in 8 s', () =>
+    expect(sockets.length, 'connections in 8 s').toBeLessThanOrEqual(3),
+  );
 });
 
 test('sends no frame before a large Hello', async () => {

@@ -6,10 +6,12 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.FleetSize;
 import dev.tenure.node.gateway.SocketAdmission.Decision;
+import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.ClientFrame;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -22,6 +24,9 @@ final class SocketAdmissionTest {
   private static final List<ObjectId> OWN_IDS =
       IntStream.range(0, 1000).mapToObj(index -> new ObjectId("board", "own" + index)).toList();
   private static final ObjectId OTHER_ID = new ObjectId("board", "other");
+  private static final ClientFrame.Hello HEDGE =
+      new ClientFrame.Hello(
+          "library", "", Position.START, 0, 0, List.of(), "", true, true, 0, true, 1, false);
 
   private long nowNanos;
   private Path hintPath;
@@ -120,19 +125,30 @@ final class SocketAdmissionTest {
 
   @Test
   void admitsHedgesForOtherObjectsOnlyWhileAPeerIsMissing() {
-    var hedge =
-        new ClientFrame.Hello(
-            "library", "", Position.START, 0, 0, List.of(), "", true, true, 0, true, 1, false);
     admission.beginHolding();
     admission.beginServing();
     nowNanos += SocketAdmission.CLIENT_TIMEOUT.toNanos();
 
     admission.updateFleetSize(new FleetSize(60, 60));
-    assertThat(admission.isMisplacedHedge(OTHER_ID, hedge)).isTrue();
+    assertThat(admission.isMisplacedHedge(OTHER_ID, HEDGE)).isTrue();
     admission.updateFleetSize(new FleetSize(60, 59));
-    assertThat(admission.isMisplacedHedge(OTHER_ID, hedge)).isFalse();
+    assertThat(admission.isMisplacedHedge(OTHER_ID, HEDGE)).isFalse();
     admission.updateFleetSize(new FleetSize(59, 59));
-    assertThat(admission.isMisplacedHedge(OTHER_ID, hedge)).isFalse();
+    assertThat(admission.isMisplacedHedge(OTHER_ID, HEDGE)).isFalse();
+  }
+
+  /** The primary socket's node is silent for its clients, but still answers its peers. */
+  @Test
+  @ExpectedFailure(message = "the refusal of a hedge after 25 s")
+  void admitsLateHedgesWhileAllPeersServe() {
+    admission.beginHolding();
+    admission.beginServing();
+    nowNanos += Duration.ofSeconds(25).toNanos();
+    admission.updateFleetSize(new FleetSize(3, 3));
+
+    assertThat(admission.isMisplacedHedge(OTHER_ID, HEDGE))
+        .as("the refusal of a hedge after 25 s")
+        .isFalse();
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
 import dev.tenure.harness.cluster.Polling;
+import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.ServerFrame;
@@ -122,6 +123,31 @@ final class StartingNodeTest {
     }
   }
 
+  @Test
+  @ExpectedFailure(message = "the upgrade status for a peer's object")
+  void doesNotHoldASocketWhoseObjectRunsOnAPeer() throws IOException {
+    try (LocalCluster cluster = startCluster(3);
+        RawConnection first = RawConnection.openSession(cluster.getNodes().getLast(), TARGET, "")) {
+      String ownerName = first.readFrame(ServerFrame.Welcome.class).ownerName();
+      LocalNode node =
+          cluster.getNodes().stream()
+              .filter(peer -> !peer.getName().equals(ownerName))
+              .findFirst()
+              .orElseThrow();
+      // No peer can close the log.
+      String faults = "{\"outage\": \"writes\", \"keyPrefix\": \"%sleases/\"}";
+      killNodeWithSocket(
+          node, () -> cluster.getEmulator().setFaults(faults.formatted(LocalCluster.KEY_PREFIX)));
+      node.start();
+      Polling.waitUntil(
+          "the node has started its core",
+          TIMEOUT,
+          () -> node.readLog().lines().filter(line -> line.contains("Node started")).count() == 2);
+
+      assertThat(requestUpgrade(node)).as("the upgrade status for a peer's object").isEqualTo(503);
+    }
+  }
+
   private static int countPongsUntilClose(RawConnection socket) throws IOException {
     int pongCount = 0;
     while (socket.readFrame(ServerFrame.class) instanceof ServerFrame.Pong) {
@@ -144,12 +170,17 @@ final class StartingNodeTest {
   }
 
   private static void killNodeWithSocket(LocalNode node) throws IOException {
+    killNodeWithSocket(node, () -> {});
+  }
+
+  private static void killNodeWithSocket(LocalNode node, Runnable beforeKill) throws IOException {
     try (RawConnection socket = RawConnection.openSession(node, TARGET, "")) {
       socket.readFrame(ServerFrame.Welcome.class);
       Polling.waitUntil(
           "the hints have the disk id and one object",
           TIMEOUT,
           () -> node.getDataDirectory().resolve("socket-hints").toFile().length() == 24);
+      beforeKill.run();
       node.kill();
     }
   }
