@@ -171,7 +171,7 @@ public final class Node implements AdminBackend {
     var _ =
         holdDecision.thenRunAsync(
             () -> node.renewHold(node.adapters.createAdminBucketClient()),
-            node.adapters.loops().log()::execute);
+            node.adapters.loops().log());
     DiskIdentity.Loaded loaded =
         switch ((earlyIdentity != null ? earlyIdentity : node.loadDiskIdentity(origin)).join()) {
           case DiskIdentity.Loaded result -> result;
