@@ -135,9 +135,10 @@ final class StartingNodeTest {
               .findFirst()
               .orElseThrow();
       // No peer can close the log.
-      String faults = "{\"outage\": \"writes\", \"keyPrefix\": \"%sleases/\"}";
-      killNodeWithSocket(
-          node, () -> cluster.getEmulator().setFaults(faults.formatted(LocalCluster.KEY_PREFIX)));
+      String faults =
+          "{\"outage\": \"writes\", \"keyPrefix\": \"%sleases/\"}"
+              .formatted(LocalCluster.KEY_PREFIX);
+      killNodeWithSocket(node, () -> cluster.getEmulator().setFaults(faults));
       node.start();
       Polling.waitUntil(
           "the node has started its core",
@@ -193,8 +194,9 @@ final class StartingNodeTest {
     String faults =
         """
         {"rules": [{"keyPrefix": "%s", "nodes": ["%s"], "operations": ["PUT"], "outage": "error"}]}
-        """;
-    cluster.getEmulator().setFaults(faults.formatted(keyPrefix, node.getName()));
+        """
+            .formatted(keyPrefix, node.getName());
+    cluster.getEmulator().setFaults(faults);
     node.start();
   }
 
