@@ -73,6 +73,12 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 - [A lease's expiry and its revocation are separate](decisions/lease-duration.md)
 - [Recovery: round trips and fences](decisions/recovery-path.md)
 - [One decision for a whole log](decisions/succession.md)
+- [One recovery and one drain for each log](decisions/one-worker-for-each-log.md)
+- [Admitting an activation once](decisions/admitting-activations.md)
+- [Each running object has an image](decisions/images-of-running-objects.md)
+- [Starting under load](decisions/starting-under-load.md)
+- [Judging the bucket by progress](decisions/health-by-progress.md)
+- [Recovery at full size](decisions/recovery-at-full-size.md)
 - [Failover stalls on real processes](decisions/failover.md)
 - [Failover with a full log and idle boards](decisions/failover-in-steady-state.md)
 - [Where the CPU goes after a kill](decisions/failover-cpu-shares.md)
@@ -91,6 +97,7 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 - [Objects at their sockets](decisions/locality.md)
 - [A move with one bucket write](decisions/short-moves.md)
 - [Objects and sockets move together](decisions/moving-sockets.md)
+- [Moves after an overload](decisions/needless-moves.md)
 - [Forwarding through a gateway, or moving to the owner](decisions/moving-to-the-owner.md)
 
 ## The bucket and history
@@ -98,6 +105,7 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 - [History layout: heads, chunks and the index](decisions/history-layout.md)
 - [Delta snapshots and streaming loads](decisions/delta-snapshots.md)
 - [Fewer bucket requests](decisions/bucket-requests.md)
+- [One limiter for a node's bucket requests](decisions/bucket-limiter.md)
 - [The S3 adapter and the start-up probe](decisions/s3-adapter.md)
 - [An S3 client on Netty](decisions/s3-client.md)
 - [An epoch starts after its witness](decisions/witness-before-start.md)
@@ -186,6 +194,7 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 ## Testing
 
 - [Simulation: the oracle, its sensitivity, and the bugs it found](decisions/simulation.md)
+- [A simulated bucket with a capacity](decisions/overload-simulation.md)
 - [The liveness failures of random seeds](decisions/liveness-seeds.md)
 - [Model checking and fuzzing](decisions/model-checking-and-fuzzing.md)
 - [A reference model for the object lifecycle](decisions/reference-model.md)
