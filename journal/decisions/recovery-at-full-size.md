@@ -47,7 +47,7 @@ Each column is one run. The first and the last were on the same machines. "Early
 | | c1523f93 | Early | Middle | a48b3a4d | Goal |
 |---|---|---|---|---|---|
 | CPU that the host took from the bucket's machine, by phase | 14 to 60% | 0 to 49% | 1 to 20% | 3 to 25% | |
-| Creation, s; requests a board | 70; 18 | about 50; 8.8 | about 50; 7.8 | 37; 7.7 | 60 |
+| Creation, s; requests a board | 70; 18 | 50; 8.8 | 56; 7.8 | 37; 7.7 | 60 |
 | Backlog shipped, s | not within 50 | 17 | 7.1 | 9.6 | 15 |
 | The lost node's boards, s | about 45 | 12 | 8.8 | 5.0 | 2 |
 | Restart: slowest write, s | a tenth of the boards ran after 100 | 87 | 53 | 42 | 14 |
@@ -55,7 +55,7 @@ Each column is one run. The first and the last were on the same machines. "Early
 | Restart: history read in 60 s, GB | 1.9, and more later | 0.2 | 0.2 | 0.15 | |
 | Zone: slowest write, s | not recovered from the restart | 80 | 9.8 | 17 | 6 |
 | Healthy nodes that withdrew | 9 | 0 | 0 | 0 | 0 |
-| Probes' share of all bytes | 12% | about 0.5% | about 0.2% | 0.08% | 1% |
+| Probes' share of all bytes | 12% | 0.6% | 0.14% | 0.08% | 1% |
 | An outage's requests and bytes, against steady state | 2.0x, 1.4x | 1.1x, 0.2x | 0.65x, 0.2x | 0.7x, 0.3x | 1x |
 | Objects moved in a minute of steady state | 1,238 | 101 | 51 | 0 | |
 
@@ -79,7 +79,7 @@ nearly always, get 4. Handshakes then queue for over a second, so clients hedge,
 Without profiling and the optimizing compiler, the stall falls by a third and the connections meet their goal. That setting lasts for the process's life, so it is no default; its cost in steady state was not measured.
 JDK 25 [keeps no profiles for ZGC](startup-time.md). Not tried: JDK 26's cache, fewer compiler threads, and `Tier3DelayOn`. Even the last row misses 14 s: readiness takes 5 s there, and each node then has about 15 s of writes to catch up on.
 
-**In a zone's loss, the heirs finish too early.** Their first finishes came 5 s after the cut, when under half of the 13,300 boards ran. 4,382 boards then needed a claim with their tail first,
+**In a zone's loss, the heirs finish too early,** by the counters; the code path was not traced. Their first finishes came 5 s after the cut, when under half of the 13,300 boards ran. 4,382 boards then needed a claim with their tail first,
 and those PUTs competed with the others' trailing claims at the write limit. That is an open bug, and the next thing to fix. Beyond it, the logs closed after up to 4 s, and the states are 2.6 GB at about 300 MB/s.
 The other boards' median rose from 12 to about 120 ms, because 24,000 sockets were forwarded and the survivors carried half as much again; their p99 was not measured apart.
 
