@@ -44,7 +44,13 @@ public final class BucketHealth {
   void recordSample(S3Bucket.Sample sample) {
     switch (sample.operation()) {
       case "get", "list" -> reads.recordSample(sample);
-      case "put" -> writes.recordSample(sample);
+      case "put" -> {
+        // A node may not delete again for long, and an outage of writes explains those failures.
+        if (!sample.isFailure() && writes.describeFailure() != null) {
+          deletions.recordSample(sample);
+        }
+        writes.recordSample(sample);
+      }
       case "delete" -> deletions.recordSample(sample);
       default -> {}
     }
