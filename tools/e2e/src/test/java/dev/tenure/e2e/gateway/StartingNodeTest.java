@@ -93,6 +93,21 @@ final class StartingNodeTest {
   }
 
   @Test
+  void answersARequestAsUnavailable() throws IOException {
+    try (LocalCluster cluster = startCluster(1)) {
+      LocalNode node = cluster.getNodes().getFirst();
+      node.kill();
+      startWithoutWrites(cluster, node, LocalCluster.KEY_PREFIX);
+      Polling.waitUntil("the port is open", TIMEOUT, () -> requestUpgrade(node) != 0);
+
+      RawConnection.Reply reply = RawConnection.fetch(node, "GET " + TARGET, "");
+
+      assertThat(reply.describeProblem()).isEqualTo("503 unavailable refused");
+      assertThat(reply.body()).contains("the node is starting");
+    }
+  }
+
+  @Test
   void endsTheHoldIfTheBucketStopsAnswering() throws IOException {
     try (LocalCluster cluster = startCluster(1)) {
       LocalNode node = cluster.getNodes().getFirst();

@@ -166,9 +166,11 @@ final class StoreUser {
     Answer written = sendWrite("upload", 1, 200, "key" + random.nextInt(50));
     Answer read = client.sendRead(name, createRead("digest", "-"), Duration.ZERO);
     checkNumber(read, model.getDigest());
-    assertThat(List.of(written, read))
-        .as(name)
-        .noneMatch(answer -> answer.code().matches("overloaded|limit_exceeded"));
+    for (Answer answer : List.of(written, read)) {
+      assertThat(answer.code())
+          .as("a stroke on %s got %s", name, answer.text())
+          .isNotIn("overloaded", "limit_exceeded");
+    }
   }
 
   /** Checks the state, empties it, and waits until every message and task has applied once. */
