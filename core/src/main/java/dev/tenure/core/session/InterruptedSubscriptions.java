@@ -5,14 +5,16 @@ import dev.tenure.core.port.Scheduler;
 import dev.tenure.wire.ByteWriter;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 
 /**
  * Where the subscriptions of recently lost sockets began, so that the same client continues them on
  * its next socket. A socket that is closed by the application, is refused, or ends without a
- * subscription removes its client's entry.
+ * subscription removes its client's entry, and an entry expires with its socket's principal.
  *
  * <p>Thread: the object's shard.
  */
@@ -22,7 +24,8 @@ final class InterruptedSubscriptions {
   /** The host does not see a revocation while its client is offline, so the gap must be short. */
   private static final long LIFETIME_NANOS = Duration.ofMinutes(5).toNanos();
 
-  private record Entry(ByteBuffer prefixDigest, long subscribedSequence, long endNanos) {}
+  private record Entry(
+      ByteBuffer prefixDigest, long subscribedSequence, long endNanos, Instant expiresAt) {}
 
   private final Scheduler scheduler;
 
@@ -38,7 +41,11 @@ final class InterruptedSubscriptions {
       removeEntry(session, prefixes);
     } else {
       var entry =
-          new Entry(computeDigest(prefixes), subscribedSequence, scheduler.getMonotonicNanos());
+          new Entry(
+              computeDigest(prefixes),
+              subscribedSequence,
+              scheduler.getMonotonicNanos(),
+              Objects.requireNonNullElse(session.getPrincipal().expiresAt(), Instant.MAX));
       entries.putLast(createKey(session), entry);
       if (entries.size() > MAX_ENTRY_COUNT) {
         entries.pollFirstEntry();
@@ -52,6 +59,7 @@ final class InterruptedSubscriptions {
         entries.isEmpty() || session.isPlain() ? null : entries.remove(createKey(session));
     return entry != null
             && scheduler.getMonotonicNanos() - entry.endNanos() <= LIFETIME_NANOS
+            && Instant.ofEpochMilli(scheduler.getWallMillis()).isBefore(entry.expiresAt())
             && entry.prefixDigest().equals(computeDigest(prefixes))
         ? OptionalLong.of(entry.subscribedSequence())
         : OptionalLong.empty();

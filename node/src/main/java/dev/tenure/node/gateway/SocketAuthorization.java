@@ -25,7 +25,7 @@ final class SocketAuthorization {
   private final ObjectRequest request;
   private final Consumer<HostError> onFailure;
   private final Runnable onRefreshesChecked;
-  private String principalName = "";
+  private Principal currentPrincipal = Principal.ANONYMOUS;
   private @Nullable Future<?> expiryTimer;
   private @Nullable String waitingToken;
   private long lastRefreshNumber;
@@ -48,6 +48,14 @@ final class SocketAuthorization {
   }
 
   void authorize(String token, Authorizer.Purpose purpose, Consumer<Principal> onAdmitted) {
+    authorize(token, purpose, onAdmitted, onFailure);
+  }
+
+  private void authorize(
+      String token,
+      Authorizer.Purpose purpose,
+      Consumer<Principal> onAdmitted,
+      Consumer<HostError> onRejected) {
     isChecking = true;
     connection.context.authorizer.authorize(
         request,
@@ -58,7 +66,7 @@ final class SocketAuthorization {
           isChecking = false;
           switch (result) {
             case Authorizer.Admitted(Principal principal) -> reserveClaims(principal, onAdmitted);
-            case Authorizer.Rejected(HostError error) -> onFailure.accept(error);
+            case Authorizer.Rejected(HostError error) -> onRejected.accept(error);
           }
         });
   }
@@ -96,7 +104,7 @@ final class SocketAuthorization {
         Authorizer.Purpose.REFRESH,
         principal -> {
           // The name scopes deduplication, so it cannot change under unconfirmed Sends.
-          if (!principal.name().equals(principalName)) {
+          if (!principal.name().equals(currentPrincipal.name())) {
             onFailure.accept(
                 HostError.of(
                     ErrorCode.PRINCIPAL_CHANGED, "the refreshed token names another principal"));
@@ -111,11 +119,16 @@ final class SocketAuthorization {
           } else {
             onRefreshesChecked.run();
           }
+        },
+        error -> {
+          // The owner continues the subscriptions of a closed socket until its principal expires.
+          onRefreshed.accept(currentPrincipal.withExpiry(Instant.now()));
+          onFailure.accept(error);
         });
   }
 
   void setPrincipal(Principal principal) {
-    principalName = principal.name();
+    currentPrincipal = principal;
     cancel();
     Instant expiresAt = principal.expiresAt();
     Instant now = Instant.now();

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Connection;
 import dev.tenure.api.Position;
+import dev.tenure.api.Principal;
 import dev.tenure.api.RefusedException;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.wire.ChangeOperation;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ServerFrame;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -168,6 +170,24 @@ class SubscriptionTest {
     fleet.post(FIRST, "remove s/a;remove " + revocationKey);
 
     assertThat(resume(mirrored).getFrames(ServerFrame.Change.class)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 0", "100, 2"})
+  void continuesASubscriptionOnlyUntilItsTokenExpires(int tokenSeconds, int expectedChangeCount) {
+    Position mirrored = fleet.post(FIRST, "fill s/large 10000").position();
+    fleet.connect(FIRST, "bystander");
+    Instant expiry = Instant.ofEpochMilli(fleet.world.getWallMillis()).plusSeconds(tokenSeconds);
+    var hello = new ClientFrame.Hello("client", "", Position.START, 0, 0, List.of());
+    Principal principal = Principal.named("user").withExpiry(expiry);
+    var first = new TestSocket(fleet, fleet.findOwner(FIRST), FIRST, principal, hello);
+    first.waitFor(ServerFrame.Synced.class);
+    first.disconnect();
+    fleet.runFor(Duration.ofSeconds(20));
+    fleet.post(FIRST, "put s/a secret");
+    fleet.post(FIRST, "remove s/a");
+
+    assertThat(resume(mirrored).getFrames(ServerFrame.Change.class)).hasSize(expectedChangeCount);
   }
 
   @Test

@@ -14,6 +14,7 @@ import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
 import dev.tenure.harness.cluster.LoopbackCertificate;
 import dev.tenure.harness.cluster.Polling;
+import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ServerFrame;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -142,6 +143,71 @@ final class AccessTest {
           .contains("ada:60000");
       refreshed.writeFrames(new ClientFrame.Refresh("bob:60000"));
       assertThat(refreshed.readFailure()).isEqualTo("principal_changed 1008");
+    }
+  }
+
+  @Test
+  void continuesNoSubscriptionAfterARefusedRefresh() throws IOException {
+    Position mirrored = padObject("refused-refresh");
+    try (RawConnection socket = openSubscriber("refused-refresh", "ada:600000", mirrored)) {
+      socket.readFrame(ServerFrame.Synced.class);
+      socket.writeFrames(new ClientFrame.Refresh("banned"));
+      assertThat(socket.readFailure()).isEqualTo("forbidden 1008");
+    }
+
+    assertThat(countChangesAfterOverwrite("refused-refresh", mirrored)).isZero();
+  }
+
+  @Test
+  @ExpectedFailure(message = "the changes since the refusal")
+  void continuesNoSubscriptionAfterARefusedHello() throws IOException {
+    Position mirrored = padObject("refused-hello");
+    try (RawConnection socket = openSubscriber("refused-hello", "ada:600000", mirrored)) {
+      socket.readFrame(ServerFrame.Synced.class);
+      socket.writeMessage(RawConnection.CLOSE, new byte[0]);
+      socket.readUntilClosed();
+    }
+    try (RawConnection socket = openSubscriber("refused-hello", "banned", mirrored)) {
+      assertThat(socket.readFailure()).isEqualTo("forbidden 1008");
+    }
+
+    assertThat(countChangesAfterOverwrite("refused-hello", mirrored))
+        .as("the changes since the refusal")
+        .isZero();
+  }
+
+  /** Makes the state larger than the later changes, and returns its position. */
+  private static Position padObject(String name) throws IOException {
+    var reply = fetch(node, "POST /objects/guarded/" + name + "/padding?token=bob:600000", "");
+    return Position.parse(reply.headers().get("tenure-position"));
+  }
+
+  private static RawConnection openSubscriber(String name, String token, Position mirrored)
+      throws IOException {
+    RawConnection socket =
+        RawConnection.openWebSocket(node, "/objects/guarded/" + name, RawConnection.FRAMED);
+    var mirrors = List.of(new ClientFrame.Mirror("value", mirrored));
+    socket.writeFrames(new ClientFrame.Hello("subscriber", token, mirrored, 0, 0, mirrors));
+    return socket;
+  }
+
+  /** Puts the subscribed key twice, and counts the Changes that the subscriber then catches up. */
+  private static int countChangesAfterOverwrite(String name, Position mirrored) throws IOException {
+    try (RawConnection writer =
+        RawConnection.openSession(node, "/objects/guarded/" + name, "bob:600000")) {
+      for (int number = 1; number <= 2; number++) {
+        writer.writeFrames(new ClientFrame.Send(number, 0, new byte[] {(byte) number}));
+        writer.readFrame(ServerFrame.Confirm.class);
+      }
+    }
+    try (RawConnection socket = openSubscriber(name, "ada:600000", mirrored)) {
+      int changeCount = 0;
+      ServerFrame frame;
+      do {
+        frame = socket.readFrame(ServerFrame.class);
+        changeCount += frame instanceof ServerFrame.Change ? 1 : 0;
+      } while (!(frame instanceof ServerFrame.Synced));
+      return changeCount;
     }
   }
 

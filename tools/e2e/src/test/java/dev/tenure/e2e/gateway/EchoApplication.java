@@ -78,6 +78,9 @@ public final class EchoApplication {
 
     @Override
     public Response onRequest(Request request) {
+      if (request.path().equals("/padding")) {
+        storage.put("padding", new byte[100_000]);
+      }
       return request.method().equals("GET")
           ? Response.text(200, storage.get("count", Codec.LONG).orElse(0L).toString())
           : Response.bytes(200, request.body()).withHeader("content-length", "1");
