@@ -80,7 +80,7 @@ Without profiling and the optimizing compiler, the stall falls by a third and th
 JDK 25 [keeps no profiles for ZGC](startup-time.md). Not tried: JDK 26's cache, fewer compiler threads, and `Tier3DelayOn`. Even the last row misses 14 s: readiness takes 5 s there, and each node then has about 15 s of writes to catch up on.
 
 **In a zone's loss, the heirs finish too early,** by the counters; the code path was not traced. Their first finishes came 5 s after the cut, when under half of the 13,300 boards ran. 4,382 boards then needed a claim with their tail first,
-and those PUTs competed with the others' trailing claims at the write limit. That is an open bug, and the next thing to fix. Beyond it, the logs closed after up to 4 s, and the states are 2.6 GB at about 300 MB/s.
+and those PUTs competed with the others' trailing claims at the write limit. That was [fixed later](../bugs/heirs-finished-before-clients-returned.md). Beyond it, the logs closed after up to 4 s, and the states are 2.6 GB at about 300 MB/s.
 The other boards' median rose from 12 to about 120 ms, because 24,000 sockets were forwarded and the survivors carried half as much again; their p99 was not measured apart.
 
 **After an outage,** the log closes within a second, and the boards run 3 to 5 s later. Clients that were refused wait 2 s, and the states compete with the backlog. Which matters more was not measured.

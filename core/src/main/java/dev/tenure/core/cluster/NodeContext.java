@@ -28,7 +28,8 @@ public record NodeContext(
     BucketClient objectBucket,
     BucketClient backgroundBucket,
     Disk imageDisk,
-    MemoryAccount memory) {
+    MemoryAccount memory,
+    InheritanceActivity inheritanceActivity) {
   public int getShardCount() {
     return cluster.getLocalPeer().getShardCount();
   }

@@ -72,7 +72,8 @@ public final class Shard {
             clients.createClient(
                 bucket, Priority.BACKGROUND, Math.ceilDiv(BACKGROUND_REQUEST_COUNT, shardCount)),
             ports.imageDisk(),
-            new MemoryAccount(node.memory(), scheduler));
+            new MemoryAccount(node.memory(), scheduler),
+            shards.getInheritanceActivity());
     var stage = new OutputStage(scheduler);
     var admission =
         new AdmissionController(

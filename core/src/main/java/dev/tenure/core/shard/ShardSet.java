@@ -3,6 +3,7 @@ package dev.tenure.core.shard;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.cluster.ClusterListener;
 import dev.tenure.core.cluster.DrainControl;
+import dev.tenure.core.cluster.InheritanceActivity;
 import dev.tenure.core.cluster.LogConsumer;
 import dev.tenure.core.log.replication.OwnerLog;
 import dev.tenure.core.model.FormerMember;
@@ -41,6 +42,7 @@ public final class ShardSet implements LogConsumer {
   private final Scheduler logLoop;
   private final List<LoopBound<Shard>> shards = new ArrayList<>();
   private final List<Writer> writers = new ArrayList<>();
+  private final InheritanceActivity inheritanceActivity = new InheritanceActivity();
   private List<FormerMember> formerMembers = List.of();
   private boolean wasWithdrawn;
 
@@ -61,6 +63,10 @@ public final class ShardSet implements LogConsumer {
   /** Any thread may call it. */
   public LoopBound<Shard> getShard(ObjectId objectId) {
     return shards.get(ObjectKey.getShardIndex(objectId, shards.size()));
+  }
+
+  InheritanceActivity getInheritanceActivity() {
+    return inheritanceActivity;
   }
 
   public void startIncarnation(OwnerLog log) {

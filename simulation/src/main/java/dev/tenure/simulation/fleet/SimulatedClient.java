@@ -16,6 +16,7 @@ import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ public final class SimulatedClient implements SessionTransport {
   private final Function<ClientFrame.Hello, SessionRequest> requestFactory;
   private final ClientSession session;
   private Predicate<SimulatedNode> nodeFilter = _ -> true;
+  private BooleanSupplier connectCondition = () -> true;
   private String clientId = "";
   private @Nullable SimulatedSocket socket;
   private @Nullable Standby standby;
@@ -62,6 +64,11 @@ public final class SimulatedClient implements SessionTransport {
   /** Restricts the nodes that later sockets connect to. */
   public void setNodeFilter(Predicate<SimulatedNode> filter) {
     nodeFilter = filter;
+  }
+
+  /** Delays each later socket until {@code condition} holds, without a longer backoff. */
+  public void setConnectCondition(BooleanSupplier condition) {
+    connectCondition = condition;
   }
 
   /** Makes later sockets move their connection away from a node that shuts down. */
@@ -139,6 +146,10 @@ public final class SimulatedClient implements SessionTransport {
   }
 
   private void connect() {
+    if (!connectCondition.getAsBoolean()) {
+      connectTimer = world.schedule(world.drawNanos(50, 150), this::connect);
+      return;
+    }
     List<SimulatedNode> nodes = fleet.getReadyNodes().stream().filter(nodeFilter).toList();
     if (nodes.isEmpty()) {
       reconnect(200);

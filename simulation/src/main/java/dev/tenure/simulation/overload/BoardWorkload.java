@@ -25,6 +25,12 @@ final class BoardWorkload {
   private static final int MAX_CONTENT_BYTES = 8 << 20;
   private static final long MAX_BACKOFF_MILLIS = 2000;
 
+  /** The client libraries leave a silent node this long after a write, or after an idle Ping. */
+  private static final long WRITE_SILENCE_NANOS = 500_000_000;
+
+  private static final double IDLE_SILENCE_SECONDS = 2;
+  private static final double PING_INTERVAL_SECONDS = 15;
+
   static final class Write {
     final int boardIndex;
     final long sentNanos;
@@ -40,6 +46,7 @@ final class BoardWorkload {
   private final World world;
   private final SplittableRandom random;
   private final List<Write> writes = new ArrayList<>();
+  private final List<Participant> participants = new ArrayList<>();
 
   BoardWorkload(Fleet fleet, long seed) {
     this.fleet = fleet;
@@ -64,6 +71,16 @@ final class BoardWorkload {
     }
   }
 
+  /** Makes the clients of these boards reconnect only when they would notice a silent node. */
+  void delayReconnects(BitSet boardIndexes) {
+    for (Participant participant : participants) {
+      if (boardIndexes.get(participant.boardIndex)) {
+        double seconds = IDLE_SILENCE_SECONDS + random.nextDouble(PING_INTERVAL_SECONDS);
+        participant.reconnectNanos = world.getNowNanos() + (long) (1e9 * seconds);
+      }
+    }
+  }
+
   private int drawParticipantCount() {
     int percentile = random.nextInt(100);
     if (percentile < 87) {
@@ -76,6 +93,7 @@ final class BoardWorkload {
     private final int boardIndex;
     private final BitSet confirmedCounts;
     private final SimulatedClient client;
+    private long reconnectNanos;
 
     Participant(int boardIndex, BitSet confirmedCounts) {
       this.boardIndex = boardIndex;
@@ -89,6 +107,8 @@ final class BoardWorkload {
               this);
       client.enableMoves();
       client.enableBackoff(MAX_BACKOFF_MILLIS);
+      client.setConnectCondition(() -> world.getNowNanos() >= reconnectNanos);
+      participants.add(this);
     }
 
     void scheduleStroke() {
@@ -105,6 +125,7 @@ final class BoardWorkload {
       random.nextBytes(payload);
       var write = new Write(boardIndex, world.getNowNanos());
       writes.add(write);
+      reconnectNanos = Math.min(reconnectNanos, write.sentNanos + WRITE_SILENCE_NANOS);
       client.getSession().send(payload, result -> checkResult(write, result));
     }
 

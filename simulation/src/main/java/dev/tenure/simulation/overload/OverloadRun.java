@@ -29,6 +29,8 @@ public final class OverloadRun {
     RESTART,
     /** A third of the nodes is lost with its disks. */
     ZONE,
+    /** The same, but their clients notice it only at their next write or Ping. */
+    SILENT_ZONE,
     /** One node is lost with its disk. */
     NODE,
     /** The bucket is down for 60 s, and one node is lost with its disk after 30 s of that. */
@@ -75,7 +77,12 @@ public final class OverloadRun {
         cutPower(_ -> true);
         fleet.getNodes().forEach(node -> world.schedule(world.drawNanos(2000, 4000), node::start));
       }
-      case ZONE -> cutPower(node -> node.getZone().equals(first.getZone()));
+      case ZONE, SILENT_ZONE -> {
+        cutPower(node -> node.getZone().equals(first.getZone()));
+        if (scenario == Scenario.SILENT_ZONE) {
+          workload.delayReconnects(affectedBoards);
+        }
+      }
       case NODE -> cutPower(first::equals);
       case OUTAGE, BACKLOG -> {
         setOutage(Outage.ERROR);

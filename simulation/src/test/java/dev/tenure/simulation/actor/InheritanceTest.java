@@ -78,6 +78,58 @@ public class InheritanceTest extends DamageFixture {
   }
 
   @Test
+  void inheritsFromAllLogsOfAZoneWhileItsClientsReturn() {
+    for (int index = 0; index < 3; index++) {
+      objects.fleet.addNode("zone-" + index);
+    }
+    objects.runFor(Duration.ofMinutes(1));
+    String zone = objects.findOwner(FIRST).getZone();
+    List<SimulatedNode> lost =
+        objects.fleet.getNodes().stream().filter(node -> node.getZone().equals(zone)).toList();
+    List<ObjectId> earlyIds = createObjects(lost.getFirst(), 900);
+    List<ObjectId> lateIds = createObjects(lost.getLast(), 60);
+    lost.forEach(SimulatedNode::kill);
+
+    for (ObjectId id : earlyIds.subList(0, 100)) {
+      objects.post(id, "append a 2");
+      objects.runFor(Duration.ofMillis(50));
+    }
+    lateIds.forEach(id -> objects.post(id, "append a 2"));
+
+    assertThat(lost).hasSize(2);
+    assertThat(objects.getEventCount("object_inherited")).isEqualTo(100 + lateIds.size());
+  }
+
+  @Test
+  void inheritsWhileItsClaimsWait() {
+    List<ObjectId> ids = createObjects(objects.findOwner(FIRST), 60);
+    objects.runFor(Duration.ofSeconds(5));
+    setHeadsWritable(false);
+    objects.findOwner(FIRST).kill();
+    ObjectId lateId = ids.getLast();
+    ids.subList(0, ids.size() - 1).forEach(id -> objects.post(id, "append a 2"));
+    objects.runFor(Duration.ofSeconds(30));
+
+    List<ObjectFleet.Answer> answers = objects.submit(lateId, "POST", "append a 2", "key", null);
+    objects.runFor(Duration.ofSeconds(1));
+
+    assertThat(answers).extracting(ObjectFleet.Answer::status).containsExactly(200);
+    setHeadsWritable(true);
+    waitForDrain(firstLog);
+    assertThat(objects.readHead(lateId).epoch()).isEqualTo(answers.getFirst().position().epoch());
+  }
+
+  /** Writes to {@code candidateCount} objects, and returns those that {@code owner} runs. */
+  private List<ObjectId> createObjects(SimulatedNode owner, int candidateCount) {
+    List<ObjectId> ids =
+        IntStream.range(0, candidateCount)
+            .mapToObj(index -> new ObjectId("test", "other-" + index))
+            .toList();
+    ids.forEach(id -> objects.post(id, "append a 1"));
+    return ids.stream().filter(id -> objects.findOwner(id).equals(owner)).toList();
+  }
+
+  @Test
   void unreadableHeadOfAnotherObjectDoesNotDelayTheDrain() {
     objects.runFor(Duration.ofSeconds(10));
     var other = new ObjectId("test", "unreadable");

@@ -7,6 +7,7 @@ import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.ClusterListener;
 import dev.tenure.core.cluster.EnabledFormat;
+import dev.tenure.core.cluster.InheritanceActivity;
 import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.cluster.placement.SocketCensus;
@@ -83,7 +84,8 @@ final class FakeNode implements ObjectDirectory<FakeNode.Resident> {
             null,
             null,
             null,
-            new MemoryAccount(budget, scheduler));
+            new MemoryAccount(budget, scheduler),
+            new InheritanceActivity());
     var stage = new OutputStage(scheduler);
     router =
         new Router(
