@@ -50,6 +50,7 @@ const SCENARIO_RESULTS: Record<string, unknown> = {
     keys: ['before', 'committed', 'nested', 'outer'],
     rows: ['before', 'nested', 'outer'],
   },
+  writeAfterRollback: { readRows: ['a'], keys: ['a', 'b', 'c'], rows: ['a', 'b', 'c'] },
   deleteAll: { keyCount: 0, alarm: null, tableError: containing('no such table: old') },
   convertSqlValues: [
     ['real', 1],

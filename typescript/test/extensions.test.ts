@@ -134,27 +134,27 @@ test('fails a request whose write is refused, although it is not awaited', async
 test('a purge erases the words of a deleted FTS5 row', async () => {
   const runSql = async (text: string): Promise<unknown> =>
     (await fetchLedger(`search/sql?text=${encodeURIComponent(text)}`)).json();
-  const hasWord = async () => {
-    const { entries } = JSON.parse(await cluster.runBucketCommand('export', 'ledger/search')) as {
-      entries: { base64?: string }[];
-    };
+  const hasWord = async (...options: string[]) => {
+    const text = await cluster.runBucketCommand('export', 'ledger/search', ...options);
+    const { entries } = JSON.parse(text) as { entries: { base64?: string }[] };
     return entries.some(({ base64 = '' }) => Buffer.from(base64, 'base64').includes('secretive'));
   };
   await runSql(
     "CREATE VIRTUAL TABLE f USING fts5 (body); INSERT INTO f VALUES ('a'), ('secretive')",
   );
   await runSql('DELETE FROM f WHERE rowid = 2');
-  await expect.poll(hasWord).toBe(true);
+  await expect.poll(() => hasWord()).toBe(true);
 
   const position = (await fetchLedger('search')).headers.get('tenure-position') ?? '';
   await cluster.runAdminCommand('purge', 'ledger/search', '--before', position);
-  await expectFailure('after a purge before a position', async () =>
-    expect(await hasWord(), 'after a purge before a position').toBe(false),
-  );
+  expect(await hasWord()).toBe(false);
+  const isInHistory = await hasWord('--at', position);
+  await expectFailure('at the position', () => expect(isInHistory, 'at the position').toBe(false));
 
   await cluster.runAdminCommand('purge', 'ledger/search', '--before', 'now');
 
   expect(await hasWord()).toBe(false);
+  await expect(hasWord('--at', position)).rejects.toThrow();
   expect(await runSql("SELECT * FROM f ('a')")).toEqual([{ body: 'a' }]);
   await expect(
     cluster.runAdminCommand('purge', 'ledger/absent', '--before', 'now'),
@@ -167,7 +167,6 @@ test.each([
   ['storeHeaders', 'DataCloneError'],
   ['storeException', 'DataCloneError'],
   ['limitWithoutRowId', 'no such column'],
-  ['writeAfterRollback', 'no such table'],
 ])('%s works as on Cloudflare', async (name, knownError) => {
   const result = await (await fetchLedger(`${name}/difference?name=${name}`)).text();
 
@@ -183,12 +182,34 @@ test('close() without a code sends none', async () => {
   await expectFailure('1000', () => expect(closure).toBe('1005 '));
 });
 
-test('a TRACE through the entry is no internal error', async () => {
-  const outgoing = request(`${cluster.urls[0] ?? ''}/settings`, { method: 'TRACE' }).end();
+test.each(
+  ['/settings', '/objects/ledger/invalid'].flatMap((path) => [
+    ['TRACE', path, 'localhost'],
+    ['CONNECT', path, 'localhost'],
+    ['GET', path, 'localhost:99999'],
+  ]),
+)('%s %s with the Host %s is a bad request', async (method, path, host) => {
+  const outgoing = request(`${cluster.urls[0] ?? ''}${path}`, { method, headers: { host } }).end();
 
-  const [response] = (await once(outgoing, 'response')) as [IncomingMessage];
+  const [response] = (await once(outgoing, method === 'CONNECT' ? 'connect' : 'response')) as [
+    IncomingMessage,
+  ];
 
-  await expectFailure('500', () => expect(response.resume().statusCode).not.toBe(500));
+  response.destroy();
+  expect(response.statusCode).toBe(400);
+});
+
+test.each([
+  ['/throw', 'events_total{event="entry_failed"}', ['now', 'timer', 'waitUntil', 'promise']],
+  ['/objects/ledger/throwing/throw', 'handler_failures_total', ['timer', 'waitUntil', 'promise']],
+])('counts the uncaught exceptions of %s', async (path, series, sources) => {
+  const startCount = await cluster.sumMetric(`tenure_${series}`);
+
+  for (const [index, source] of sources.entries()) {
+    await (await fetch(`${cluster.urls[0] ?? ''}${path}?source=${source}`)).text();
+
+    await expect.poll(() => cluster.sumMetric(`tenure_${series}`)).toBe(startCount + index + 1);
+  }
 });
 
 test('maps stack traces to the sources, and lets a setting override a variable', async () => {

@@ -101,10 +101,10 @@ test('ends if an alarm has not settled after 15 minutes', async () => {
   expect(sendMessage).toHaveBeenCalledWith(expect.objectContaining({ t: 'abort' }));
 });
 
-test('logs no token of a request whose Host is invalid', async () => {
+test.each(['a:b', 'a@b'])('logs no token of a request whose Host is %s', async (host) => {
   const logError = vi.spyOn(console, 'error').mockReturnValue();
   const { instance, listCommits } = activateInstance(Object, {});
-  const url = 'http://a:b/?token=hunter2';
+  const url = `http://${host}/?token=hunter2`;
   const request = { method: 'GET', url, headers: [], body: [0, 0] as const };
   const principal = { name: 'ada', claims: {} };
 

@@ -68,13 +68,8 @@ async function keepInstance(action: () => Promise<void>): Promise<void> {
   expect(await plain.exchange('')).toBe(instanceId);
 }
 
-async function countFailures(): Promise<number> {
-  let count = 0;
-  for (const { adminUrl } of cluster.nodes) {
-    const metrics = await (await fetch(`${adminUrl}/metrics`)).text();
-    count += Number(/^tenure_handler_failures_total (\S+)/m.exec(metrics)?.[1]);
-  }
-  return count;
+function countFailures(): Promise<number> {
+  return cluster.sumMetric('tenure_handler_failures_total');
 }
 
 /** Returns once the request waits in the object. */

@@ -12,7 +12,8 @@ import type {
   Principal,
 } from './protocol.js';
 import { DurableObjectId } from './stubs/object-id.js';
-import { bufferResponse, createRequest, Response } from './web/http.js';
+import { reportUncaught } from './uncaught.js';
+import { bufferResponse, createRequest, findRequestProblem, Response } from './web/http.js';
 import type { SocketState } from './web/web-socket.js';
 
 interface EntryHandler {
@@ -42,6 +43,10 @@ export async function serveEntry(
   defaultExport: unknown,
   request: BufferedRequest,
 ): Promise<BufferedResponse> {
+  const problem = findRequestProblem(request);
+  if (problem !== undefined) {
+    return bufferResponse(new Response(problem, { status: 400 }), describeClosedUpgrade);
+  }
   try {
     const handler = (
       typeof defaultExport === 'function' && !('fetch' in defaultExport)
@@ -53,7 +58,7 @@ export async function serveEntry(
       : new Response('Not found', { status: 404 });
     return await bufferResponse(response, describeClosedUpgrade);
   } catch (error) {
-    console.error('Uncaught in fetch():', error);
+    reportUncaught('Uncaught in fetch():', error, undefined);
     const response = new Response('Internal Server Error', { status: 500 });
     return bufferResponse(response, describeClosedUpgrade);
   }

@@ -1,6 +1,7 @@
 import { AsyncLocalStorage, AsyncResource } from 'node:async_hooks';
 import { clearTimeout, setImmediate, setTimeout } from 'node:timers';
 import { Section, type Context, type Origin, type Task } from './section.js';
+import { reportUncaught } from './uncaught.js';
 
 const SECTION_TIMEOUT_MILLIS = 30_000;
 /** How long a section holds back code that it may be awaiting. */
@@ -24,6 +25,7 @@ export interface GateOwner {
   /** Resolves, outside the gate, once every write so far is durable. */
   waitForOutputGate(): Promise<void>;
   abort(error: unknown): void;
+  recordFailure(): void;
 }
 
 const currentContext = new AsyncLocalStorage<Context | undefined>();
@@ -432,7 +434,7 @@ export class InputGate {
     try {
       currentContext.run(task.context, task.run);
     } catch (error) {
-      console.error('Uncaught', error);
+      reportUncaught('Uncaught', error, this.owner);
     }
   };
 

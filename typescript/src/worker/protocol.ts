@@ -184,6 +184,8 @@ export interface Commit {
 export type WorkerMessage =
   | { t: 'ready' }
   | { t: 'fetched'; id: number; response: WireResponse }
+  /** An exception outside any object. Nodes of 0.3.0 ignore an unknown id, but no unknown type. */
+  | { t: 'fetched'; id: 0; isUncaught: true }
   | { t: 'fragment'; id: number; body?: Bytes }
   | { t: 'authorized'; id: number; principal?: Principal; failure?: Failure }
   | ({ t: 'invoke'; id: number; request: WireRequest } & ObjectAddress)

@@ -2,6 +2,7 @@ import { connect } from 'node:net';
 import { hasFeature, type ApplicationConfiguration } from '../configuration.js';
 import { Channel, type FrameBlob } from './channel.js';
 import { authorizeClient, serveEntry } from './entry.js';
+import { getCurrentSection } from './input-gate.js';
 import { startMemoryGuard } from './memory-guard.js';
 import { env } from './modules/cloudflare-workers.js';
 import { Instance, type ObjectClass } from './objects/instance.js';
@@ -17,6 +18,7 @@ import type {
 } from './protocol.js';
 import { PAGE_KEY_PREFIX } from './sql/page-file.js';
 import { DurableObjectNamespace } from './stubs/namespace.js';
+import { reportUncaught, setEntryFailureListener } from './uncaught.js';
 import { setMemoryLimit, startWatchdog } from './watchdog.js';
 import { installGlobals } from './web/globals.js';
 import { WebSocket } from './web/web-socket.js';
@@ -111,6 +113,9 @@ class Worker {
     installGlobals();
     this.#application = await this.#loadApplication();
     this.#channel.sendMessage({ t: 'ready' });
+    setEntryFailureListener(() =>
+      this.#channel.sendMessage({ t: 'fetched', id: 0, isUncaught: true }),
+    );
     const earlyMessages = this.#earlyMessages ?? [];
     this.#earlyMessages = undefined;
     earlyMessages.forEach(([message, blob]) => this.#handleMessage(message, blob));
@@ -231,7 +236,9 @@ export function startWorker(
 ): void {
   const socketPath = process.argv[2] ?? exitAfterError('usage: node worker.mjs SOCKET_PATH');
   // As on Cloudflare, an exception that nothing catches ends neither an object nor its neighbours.
-  process.on('uncaughtException', (error) => console.error('Uncaught', error));
-  process.on('unhandledRejection', (error) => console.error('Uncaught (in promise)', error));
+  const reportError = (label: string, error: unknown) =>
+    reportUncaught(label, error, getCurrentSection()?.gate.owner);
+  process.on('uncaughtException', (error) => reportError('Uncaught', error));
+  process.on('unhandledRejection', (error) => reportError('Uncaught (in promise)', error));
   new Worker(configuration, loadApplication, socketPath);
 }

@@ -1,5 +1,6 @@
 /** The module `cloudflare:workers`. */
 import { getCurrentSection } from '../input-gate.js';
+import { reportUncaught } from '../uncaught.js';
 
 /** The worker fills it before the application loads. */
 export const env: Record<string, unknown> = {};
@@ -26,8 +27,9 @@ export class RpcTarget {
 
 /** Keeps the current object in memory until `promise` settles. */
 export function waitUntil(promise: unknown): void {
-  const release = getCurrentSection()?.gate.owner.retain();
+  const owner = getCurrentSection()?.gate.owner;
+  const release = owner?.retain();
   void Promise.resolve(promise)
-    .catch((error: unknown) => console.error('Uncaught in waitUntil()', error))
+    .catch((error: unknown) => reportUncaught('Uncaught in waitUntil()', error, owner))
     .finally(release);
 }

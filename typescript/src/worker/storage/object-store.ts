@@ -113,6 +113,10 @@ export class ObjectStore {
     return this.#entries.byteCount + this.#entries.count * ENTRY_MEMORY_BYTES;
   }
 
+  get savepointCount(): number {
+    return this.#savepoints.length;
+  }
+
   get hasSavepoint(): boolean {
     return this.#savepoints.length > 0;
   }

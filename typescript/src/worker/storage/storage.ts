@@ -1,6 +1,8 @@
 import { callAsPromise, convertToString } from '../conversions.js';
 import { runGatedIo, type InputGate } from '../input-gate.js';
+import type { Section } from '../section.js';
 import { SqlStorageCursor } from '../sql/cursor.js';
+import { checkStackSpace } from '../stack-guard.js';
 import { SyncKvStorage, type ListOptions } from './key-value.js';
 import type { ObjectStore } from './object-store.js';
 import { compareKeys } from './sorted-entries.js';
@@ -102,10 +104,35 @@ class AsyncStorage {
 }
 
 class DurableObjectTransaction extends AsyncStorage {
-  state: 'open' | 'rolledBack' | 'finished' = 'open';
+  /** After `rolledBack`, the savepoint has only later writes, which stay as on Cloudflare. */
+  state: 'open' | 'awaitingRollback' | 'rolledBack' | 'finished' = 'open';
+  readonly #store: ObjectStore;
+  readonly #section: Section;
+  readonly #savepointCount: number;
+
+  constructor(store: ObjectStore, options: StorageOptions, section: Section) {
+    super(store, options);
+    this.#store = store;
+    this.#section = section;
+    store.openSavepoint();
+    this.#savepointCount = store.savepointCount;
+  }
+
+  /** Whether a rollback may undo the work of code outside the callback. */
+  get hasForeignContent(): boolean {
+    return this.#section.hasForeignAccess && this.#store.hasSavepointContent;
+  }
 
   rollback(): void {
-    this.state = 'rolledBack';
+    if (this.state === 'open') {
+      this.state = 'awaitingRollback';
+      if (this.#store.savepointCount === this.#savepointCount && !this.hasForeignContent) {
+        checkStackSpace();
+        this.#store.rollBackSavepoint();
+        this.#store.openSavepoint();
+        this.state = 'rolledBack';
+      }
+    }
   }
 
   protected override run<Value>(action: () => Value): Promise<Value> {
@@ -170,14 +197,15 @@ export class DurableObjectStorage extends AsyncStorage {
     action: (transaction: DurableObjectTransaction) => Promise<Value>,
   ): Promise<Value> {
     const { outcome } = await this.#gate.runExclusively('transaction', async (section) => {
-      const transaction = new DurableObjectTransaction(this.#store, this.#options);
-      this.#store.openSavepoint();
+      const transaction = new DurableObjectTransaction(this.#store, this.#options, section);
       const outcome = callAsPromise(() => action(transaction));
-      await outcome.catch(() => transaction.rollback());
+      await outcome.catch(
+        () => transaction.state === 'open' && (transaction.state = 'awaitingRollback'),
+      );
       await this.#gate.waitForNestedSections(section);
-      if (transaction.state === 'open') {
+      if (transaction.state !== 'awaitingRollback') {
         this.#store.releaseSavepoint();
-      } else if (section.hasForeignAccess && this.#store.hasSavepointContent) {
+      } else if (transaction.hasForeignContent) {
         // Only the end of the instance keeps that code, and whatever awaits it, from succeeding.
         throw new Error('transaction() rolled back after code outside its callback had joined it');
       } else {

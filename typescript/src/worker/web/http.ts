@@ -9,6 +9,8 @@ import { getSocketState, SocketState, type WebSocket } from './web-socket.js';
 
 const SWITCHING_PROTOCOLS = 101;
 const STATUSES_WITHOUT_BODY = new Set([SWITCHING_PROTOCOLS, 204, 205, 304]);
+const FORBIDDEN_METHOD = /^(?:CONNECT|TRACE|TRACK)$/i;
+const URL_WITH_CREDENTIALS = /^https?:\/\/[^/?#]*@/;
 
 const { Request: NativeRequest, Response: NativeResponse } = globalThis;
 export type AnyRequest = globalThis.Request;
@@ -98,17 +100,28 @@ export class Response extends NativeResponse {
   }
 }
 
-export function createRequest({ method, url, headers, body }: BufferedRequest): Request {
+/** Says why Node's `Request` refuses `request`. Its own error has the query, and so maybe a token. */
+export function findRequestProblem({ method, url }: BufferedRequest): string | undefined {
+  if (FORBIDDEN_METHOD.test(method)) {
+    return `the method ${method} is not supported`;
+  }
+  return URL.canParse(url) && !URL_WITH_CREDENTIALS.test(url)
+    ? undefined
+    : 'the Host header is not a valid host';
+}
+
+export function createRequest(request: BufferedRequest): Request {
+  const problem = findRequestProblem(request);
+  if (problem !== undefined) {
+    throw new RefusedError('bad_request', problem);
+  }
+  const { method, url, headers, body } = request;
   const hasBody = method !== 'GET' && method !== 'HEAD' && body.length > 0;
   const init = {
     method,
     headers: createHeadersFromEncoded(headers),
     body: hasBody ? (body as BodyInit) : null,
   };
-  if (!URL.canParse(url)) {
-    // Node's error would be logged with the query, which may have a token.
-    throw new RefusedError('bad_request', 'the Host header is not a valid host');
-  }
   return new Request(url, { ...init, redirect: 'manual' });
 }
 

@@ -90,6 +90,35 @@ export const rollBackTransactions: Scenario = async ({ storage }) => {
   };
 };
 
+export const writeAfterRollback: Scenario = async ({ storage }) => {
+  const { sql, kv } = storage;
+  const listValues = () => [...sql.exec('SELECT value FROM log').raw()].flat();
+  const write = (value: string) => {
+    kv.put(value, 1);
+    sql.exec('INSERT INTO log VALUES (?)', value);
+  };
+  const rollBackAndWrite = (transaction: DurableObjectTransaction, value: string) => {
+    write('undone');
+    transaction.rollback();
+    write(value);
+    transaction.rollback();
+    return Promise.resolve(listValues());
+  };
+  sql.exec('CREATE TABLE log (value TEXT)');
+  const readRows = await storage.transaction((transaction) => rollBackAndWrite(transaction, 'a'));
+  await captureError(() =>
+    storage.transaction(async (transaction) => {
+      await rollBackAndWrite(transaction, 'b');
+      throw new Error('thrown after the rollback');
+    }),
+  );
+  await storage.transaction(async (outer) => {
+    await storage.transaction((inner) => rollBackAndWrite(inner, 'nested'));
+    await rollBackAndWrite(outer, 'c');
+  });
+  return { readRows, keys: [...(await storage.list()).keys()], rows: listValues() };
+};
+
 export const deleteAll: Scenario = async ({ storage }) => {
   await storage.put('key', 1);
   await storage.setAlarm(Date.now() + 60_000);

@@ -6,11 +6,4 @@ export const DIFFERENCES: Record<string, (storage: DurableObjectStorage) => unkn
   storeException: (storage) => storage.put('key', new DOMException()),
   limitWithoutRowId: ({ sql }) =>
     sql.exec('CREATE TABLE t (a PRIMARY KEY) WITHOUT ROWID; DELETE FROM t LIMIT 1'),
-  async writeAfterRollback(storage) {
-    await storage.transaction((transaction) => {
-      transaction.rollback();
-      return Promise.resolve(storage.sql.exec('CREATE TABLE later (a)'));
-    });
-    storage.sql.exec('SELECT * FROM later');
-  },
 };

@@ -1,5 +1,5 @@
 import { ORIGIN } from 'aliased-package';
-import { WorkerEntrypoint } from 'cloudflare:workers';
+import { waitUntil, WorkerEntrypoint } from 'cloudflare:workers';
 import {
   appendValue,
   broadcast,
@@ -17,6 +17,24 @@ import { DIFFERENCES } from './differences.js';
 interface Env {
   GREETING: string;
   LEDGERS: DurableObjectNamespace<Ledger>;
+}
+
+/** Throws an exception that nothing catches, from the `source` in the query. */
+function throwUncaught(searchParams: URLSearchParams): Response {
+  const source = searchParams.get('source');
+  const throwError = () => {
+    throw new Error(`thrown by ${source ?? ''}`);
+  };
+  if (source === 'timer') {
+    setTimeout(throwError);
+  } else if (source === 'waitUntil') {
+    waitUntil(scheduler.wait(1).then(throwError));
+  } else if (source === 'promise') {
+    void scheduler.wait(1).then(throwError);
+  } else {
+    throwError();
+  }
+  return new Response();
 }
 
 /** Uses what Tenure adds to Cloudflare's API. A message is a command and its argument. */
@@ -99,6 +117,9 @@ export class Ledger extends TenureObject<Env> {
         return new Response(String(error));
       }
     }
+    if (pathname === '/throw') {
+      return throwUncaught(searchParams);
+    }
     if (pathname === '/sql') {
       return Response.json(this.ctx.storage.sql.exec(searchParams.get('text') ?? '').toArray());
     }
@@ -131,7 +152,11 @@ export class Ledger extends TenureObject<Env> {
 }
 
 export default class Entry extends WorkerEntrypoint<Env> {
-  override fetch(): Response {
+  override fetch(request: Request): Response {
+    const { pathname, searchParams } = new URL(request.url);
+    if (pathname === '/throw') {
+      return throwUncaught(searchParams);
+    }
     const { getAnswer } = new WebAssembly.Instance(answerModule).exports;
     return Response.json({
       greeting: this.env.GREETING,

@@ -97,6 +97,20 @@ export class DevCluster {
     throw new Error(`no node answered for ${objectPath}:\n${this.#output}`);
   }
 
+  /** Adds up the values of `series`, which includes its labels, on all nodes. */
+  async sumMetric(series: string): Promise<number> {
+    let sum = 0;
+    for (const { adminUrl } of this.nodes) {
+      const lines = (await (await fetch(`${adminUrl}/metrics`)).text()).split('\n');
+      const sample = lines.find((line) => line.startsWith(`${series} `));
+      if (sample === undefined) {
+        throw new Error(`${adminUrl} has no series ${series}`);
+      }
+      sum += Number(sample.slice(series.length));
+    }
+    return sum;
+  }
+
   crashNodeAndWipeDisk(node: DevNode): void {
     process.kill(node.pid, 'SIGKILL');
     rmSync(node.dataDir, { recursive: true, maxRetries: 10 });

@@ -121,7 +121,8 @@ public final class Node implements AdminBackend {
                 path,
                 config.getApplicationEnvironment(),
                 config.createWorkerConfig(),
-                adapters.loops().shards());
+                adapters.loops().shards(),
+                adapters.metrics());
         jar = script.start(memory, this::shutDownAsFailed);
       } else {
         script = null;
@@ -499,8 +500,11 @@ public final class Node implements AdminBackend {
       return CompletableFuture.completedFuture(new ObjectCommand.Failed(conflict.get()));
     }
     CompletableFuture<ObjectCommand.Result> result =
-        script != null && request.purgesWholeHistory()
-            ? script.purgeObject(request.objectId(), () -> submitCommand(shard, request))
+        script != null && request.command() instanceof ObjectCommand.Purge
+            ? script.purgeObject(
+                request.objectId(),
+                request.purgesWholeHistory(),
+                () -> submitCommand(shard, request))
             : submitCommand(shard, request);
     return result.thenCompose(outcome -> request.confirmErasure(outcome, adapters.probe()));
   }

@@ -41,6 +41,7 @@ public final class NodeMetrics implements EventRecorder {
           "salvage_uploaded",
           "salvaged_message_skipped",
           "continuation_dropped",
+          "entry_failed",
           "turn_slow",
           "delivery_retried",
           "task_retried",

@@ -1,5 +1,6 @@
 package dev.tenure.node.script;
 
+import dev.tenure.core.port.EventRecorder;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.disk.FileOperations;
@@ -23,12 +24,13 @@ record CodeVersion(String digest, Path directory, List<ShardWorker> workers) {
       CodeFiles files,
       WorkerConfig config,
       List<? extends Scheduler> shards,
+      EventRecorder events,
       ShardWorker.Invoker invoker)
       throws IOException {
     files.writeFiles();
     var workers = new ArrayList<ShardWorker>();
     for (Scheduler shard : shards) {
-      workers.add(new ShardWorker(config, files, workers.size(), shard, invoker));
+      workers.add(new ShardWorker(config, files, workers.size(), shard, events, invoker));
     }
     var version = new CodeVersion(digest, files.getDirectory(), List.copyOf(workers));
     try {

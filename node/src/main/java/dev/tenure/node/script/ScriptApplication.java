@@ -12,6 +12,7 @@ import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.object.script.ScriptEvent;
 import dev.tenure.core.object.script.ScriptHost;
 import dev.tenure.core.object.turn.ScriptObject;
+import dev.tenure.core.port.EventRecorder;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
@@ -51,6 +52,7 @@ public final class ScriptApplication {
   private final Environment environment;
   private final WorkerConfig config;
   private final List<? extends Scheduler> shards;
+  private final EventRecorder events;
 
   /** Includes the versions that are finishing their work. */
   private final Set<CodeVersion> runningVersions = ConcurrentHashMap.newKeySet();
@@ -72,11 +74,16 @@ public final class ScriptApplication {
 
   /** {@code path} is the bundle, which each deploy reads again. */
   public ScriptApplication(
-      Path path, Environment environment, WorkerConfig config, List<? extends Scheduler> shards) {
+      Path path,
+      Environment environment,
+      WorkerConfig config,
+      List<? extends Scheduler> shards,
+      EventRecorder events) {
     this.path = path;
     this.environment = environment;
     this.config = config;
     this.shards = shards;
+    this.events = events;
   }
 
   /**
@@ -162,11 +169,13 @@ public final class ScriptApplication {
                             .formatted(ENTRY_TIMEOUT.toSeconds()))));
   }
 
-  /** Runs {@code purge}, which erases the whole history, so that no deleted row leaves a trace. */
+  /** Runs {@code purge}, and erases the traces of deleted rows from the current state. */
   public CompletableFuture<ObjectCommand.Result> purgeObject(
-      ObjectId objectId, Supplier<CompletableFuture<ObjectCommand.Result>> purge) {
+      ObjectId objectId,
+      boolean isWholeHistory,
+      Supplier<CompletableFuture<ObjectCommand.Result>> purge) {
     return getDeployment().bundle().base().types().accessByType().containsKey(objectId.type())
-        ? new ScriptPurge(objectId, this::invokeObject, purge).run()
+        ? new ScriptPurge(objectId, isWholeHistory, this::invokeObject, purge).run()
         : purge.get();
   }
 
@@ -182,6 +191,7 @@ public final class ScriptApplication {
             files,
             config.withDirectory(files.getDirectory()),
             shards,
+            events,
             this::invokeObject);
     runningVersions.add(version);
     return version;

@@ -10,14 +10,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Purges a script's whole history. Its FTS5 indexes keep the words of deleted rows in the current
- * state, so the instance merges them, and a second purge erases what they were before.
+ * Purges a script's history. Its FTS5 indexes keep the words of deleted rows in the current state,
+ * so the instance merges them. With {@code isWholeHistory}, a second purge erases what they were
+ * before.
  *
  * <p>The first purge does not depend on the application, and fails for an object that does not
  * exist, which a call would create. Thread: any.
  */
 record ScriptPurge(
     ObjectId objectId,
+    boolean isWholeHistory,
     ShardWorker.Invoker invoker,
     Supplier<CompletableFuture<ObjectCommand.Result>> purge) {
   /** See sql/full-text.ts in the worker. A bundle of release 0.3.0 answers with status 200. */
@@ -58,7 +60,7 @@ record ScriptPurge(
                 return CompletableFuture.completedFuture(
                     createFailure("its bundle cannot merge them; run tenure build again"));
               }
-              return cursor.length == 0
+              return cursor.length == 0 || !isWholeHistory
                   ? CompletableFuture.completedFuture(firstResult)
                   : purge.get();
             });

@@ -5,6 +5,7 @@ import dev.tenure.api.Principal;
 import dev.tenure.core.object.script.ScriptCommit;
 import dev.tenure.core.object.script.ScriptEvent;
 import dev.tenure.core.object.script.ScriptHost;
+import dev.tenure.core.port.EventRecorder;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.session.LargeMessage;
 import dev.tenure.core.session.endpoint.Invocation;
@@ -67,6 +68,7 @@ final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
   private final CodeFiles files;
   private final String name;
   private final Scheduler scheduler;
+  private final EventRecorder events;
   private final Invoker invoker;
   private final CompletableFuture<Boolean> firstStart = new CompletableFuture<>();
 
@@ -86,11 +88,17 @@ final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
   private long limitBytes;
 
   ShardWorker(
-      WorkerConfig config, CodeFiles files, int shardIndex, Scheduler scheduler, Invoker invoker) {
+      WorkerConfig config,
+      CodeFiles files,
+      int shardIndex,
+      Scheduler scheduler,
+      EventRecorder events,
+      Invoker invoker) {
     this.config = config;
     this.files = files;
     this.name = "worker-" + shardIndex;
     this.scheduler = scheduler;
+    this.events = events;
     this.invoker = invoker;
   }
 
@@ -382,6 +390,9 @@ final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
       case "fetched", "authorized", "fragment" -> {
         long id = message.required("id").longValue();
         yield () -> {
+          if (message.path("isUncaught").booleanValue(false)) {
+            events.recordEvent("entry_failed");
+          }
           CompletableFuture<Answer> call = calls.remove(id);
           if (call != null) {
             call.complete(new Answer(message, frame));

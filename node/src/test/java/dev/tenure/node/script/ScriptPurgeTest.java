@@ -19,6 +19,7 @@ class ScriptPurgeTest {
     var purge =
         new ScriptPurge(
             new ObjectId("board", "a"),
+            true,
             (_, _, callback) -> callback.accept(answer),
             () -> CompletableFuture.completedFuture(new ObjectCommand.Done(Position.START)));
 
