@@ -10,6 +10,8 @@
 
 An `import` over a lost head had the second and the third bug too, by reading. It now looks the epochs up in the export, and refuses a later state that only a snapshot has.
 
+A later reading found that only a missing *next* piece was noticed, and a test confirmed it. No piece says that it is the first, so the record before each must now be in the salvage or the history.
+
 **Wrong guess.** The first fix salvaged everything after the point where the histories diverge. That included the backup's own chunks, which are uploaded first.
 
 **Cost.** `--replace` reads the object's blobs twice.

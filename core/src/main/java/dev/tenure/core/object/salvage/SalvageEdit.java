@@ -7,6 +7,7 @@ import dev.tenure.core.object.ownership.StateEdit;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HostWrites;
 import dev.tenure.core.storage.history.LifecycleMarks;
+import dev.tenure.core.storage.history.LostWrites;
 import dev.tenure.core.storage.history.RestoreMarks;
 import dev.tenure.core.storage.history.SalvageMarks;
 import dev.tenure.core.storage.state.AppliedWork;
@@ -260,23 +261,41 @@ public final class SalvageEdit implements StateEdit {
     return Optional.empty();
   }
 
-  /** Reports a kept piece of a restore whose next piece the salvage lacks. */
+  /** Reports a kept piece of a restore beside a missing record, which may be another piece. */
   private Optional<HostError> findPartialRestore(StateView state) {
     Set<Position> positions =
         changes.getLostWrites().records().stream()
             .map(WriteRecord::position)
             .collect(Collectors.toSet());
-    return records.stream()
-        .filter(record -> RestoreMarks.leavesPartialRestore(record) && isKept(state, record))
-        .filter(
-            record ->
-                !positions.contains(
-                    new Position(record.position().epoch(), record.position().sequence() + 1)))
-        .findFirst()
-        .map(
-            record ->
-                createRefusal(
-                    record, "is a part of a restore whose next part is missing" + FORCE_ADVICE));
+    for (WriteRecord record : records) {
+      if (!RestoreMarks.isPart(record) || !isKept(state, record)) {
+        continue;
+      }
+      Position position = record.position();
+      if (RestoreMarks.leavesPartialRestore(record)
+          && !positions.contains(new Position(position.epoch(), position.sequence() + 1))) {
+        return Optional.of(
+            createRefusal(
+                record, "is a part of a restore whose next part is missing" + FORCE_ADVICE));
+      }
+      if (!hasPredecessor(state, positions, position)) {
+        return Optional.of(
+            createRefusal(
+                record,
+                "is a part of a restore whose previous part may be missing" + FORCE_ADVICE));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The record before the first of an epoch has an earlier epoch. */
+  private boolean hasPredecessor(StateView state, Set<Position> lost, Position position) {
+    long sequence = position.sequence() - 1;
+    LostWrites writes = changes.getLostWrites();
+    return writes.getSurvivingSequence(state, position.epoch()) >= sequence
+        || writes.forksByEpoch().keySet().stream()
+            .anyMatch(
+                epoch -> epoch <= position.epoch() && lost.contains(new Position(epoch, sequence)));
   }
 
   private Optional<String> findConflict(

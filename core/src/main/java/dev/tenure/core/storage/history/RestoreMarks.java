@@ -74,6 +74,12 @@ public final class RestoreMarks {
         && put.key().equals(KEY);
   }
 
+  /** Whether {@code record} is one of several of a restore. Nothing shows which is the first. */
+  public static boolean isPart(WriteRecord record) {
+    return leavesPartialRestore(record)
+        || record.operations().contains(new Operation.SystemDelete(KEY));
+  }
+
   /**
    * Returns the point through which records complete {@code state}, or null if it is whole. A
    * marker of another epoch was imported from an earlier release's export, and is ignored.

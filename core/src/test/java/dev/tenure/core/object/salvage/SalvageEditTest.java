@@ -137,7 +137,7 @@ class SalvageEditTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
+  @ValueSource(ints = {0, 1, 2})
   void refusesARestoreThatLacksAPiece(int missingIndex) {
     var pieces = new ArrayList<WriteRecord>();
     var batch =
@@ -160,7 +160,7 @@ class SalvageEditTest {
     edit.createRecords(state.snapshot(), 2, 0).forEachRemaining(state::apply);
 
     assertThat(state.getValue("key")).isNull();
-    assertThat(edit.getRefusal().orElseThrow().message()).contains("next part is missing");
+    assertThat(edit.getRefusal().orElseThrow().message()).contains("part of a restore");
   }
 
   @Test
