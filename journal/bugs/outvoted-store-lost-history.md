@@ -7,5 +7,5 @@
 - **Fix.** A cut also needs its snapshot to be old by the store's modification times, within a minute, and by the machine's own clock. The first version lacked that, and an independent test erased history with the store's clock alone, which a single node follows. Only current members vote, or one former member if there is no other peer.
 - **Rejected.** Suspending the retention while the store and the majority disagree: early stamps outlive the disagreement.
 - **Cost.** One listing for each cut. After a full restore or a copy of the bucket, nothing is cut for one retention.
-- **What remains.** A single node that follows a store which is behind has no evidence left once that is corrected. `collect --retention` cuts exactly, also inside a head, whose modification time says nothing about its writes. It therefore trusts stamps that a wrong majority has written.
+- **What remains.** A single node that follows a store which is behind has no evidence left once that is corrected. `collect --retention` cuts exactly, also inside a head, whose modification time says nothing about its writes. It has [other evidence](collect-erased-history-stamped-early.md).
 - **Tests.** `PinRetentionTest.keepsHistoryThatIsRecentByTheStoresClock`, `PeerOffsetsTest`.

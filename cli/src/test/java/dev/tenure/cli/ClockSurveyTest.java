@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.tenure.core.CoreNode;
+import dev.tenure.node.clock.ClockLag;
+import dev.tenure.node.clock.ClockLagRecorder;
 import dev.tenure.node.clock.ClockSurvey;
 import dev.tenure.node.clock.NodeClock;
 import dev.tenure.node.clock.StoreClock;
@@ -31,6 +33,26 @@ class ClockSurveyTest {
 
     assertThat(clock.getWallMillis())
         .isCloseTo(System.currentTimeMillis(), within(Duration.ofDays(1).toMillis()));
+  }
+
+  @Test
+  void recordsTheLagOfStampsThatOutvoteTheStore() {
+    var cluster = SimulatedCluster.startNodes(3, 1);
+    for (SimulatedNode node : cluster.getNodes()) {
+      var recorder = new ClockLagRecorder(node.getCore().getContext(), startSurvey(node));
+      node.getLoop().runTask(recorder::start);
+    }
+
+    cluster.runFor(Duration.ofSeconds(5));
+
+    long nowMillis = System.currentTimeMillis();
+    assertThat(cluster.getFleet().getBucket().listKeys(ClockLag.PREFIX))
+        .map(key -> ClockLag.parseKey(key).orElseThrow())
+        .isNotEmpty()
+        .allSatisfy(
+            lag ->
+                assertThat(lag.limitCutMillis(nowMillis + Duration.ofDays(1).toMillis()))
+                    .isLessThan(nowMillis));
   }
 
   private static NodeClock startSurvey(SimulatedNode node) {

@@ -28,6 +28,7 @@ import dev.tenure.node.admin.ObjectView;
 import dev.tenure.node.admin.ObjectViewCollector;
 import dev.tenure.node.app.ApplicationJar;
 import dev.tenure.node.app.HeapGuard;
+import dev.tenure.node.clock.ClockLagRecorder;
 import dev.tenure.node.clock.ClockSurvey;
 import dev.tenure.node.common.BlockingTasks;
 import dev.tenure.node.common.HostPort;
@@ -335,6 +336,9 @@ public final class Node implements AdminBackend {
         core::mayPeerHaveType);
     registry.registerLocalNode();
     new ClockSurvey(core.getContext(), core::getMembers, adapters.clock()).start();
+    if (config.checksClock()) {
+      new ClockLagRecorder(core.getContext(), adapters.clock()).start();
+    }
     gateway.beginSlowStart(
         () -> core.isReady() ? Optional.of(core.getFleetSize()) : Optional.empty());
     timeline.recordPhaseEnd("core");

@@ -22,13 +22,16 @@ import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryRewriter;
 import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.Manifest;
+import dev.tenure.core.storage.history.Mark;
 import dev.tenure.core.storage.history.Pins;
 import dev.tenure.core.storage.history.SalvageBlob;
 import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.history.StoredHead;
+import dev.tenure.node.clock.ClockLag;
 import dev.tenure.node.s3.BucketOptions;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -66,6 +69,7 @@ public final class CollectCommand implements Callable<Integer> {
 
   private final MemoryBudget memory = new MemoryBudget();
   private final Map<IncarnationId, Optional<Lease>> drainedLogs = new ConcurrentHashMap<>();
+  private final Set<ClockLag> reportedLags = ConcurrentHashMap.newKeySet();
   private final AtomicLong cutCount = new AtomicLong();
   private final AtomicLong blobCount = new AtomicLong();
   private final AtomicLong byteCount = new AtomicLong();
@@ -175,8 +179,7 @@ public final class CollectCommand implements Callable<Integer> {
     Head head = stored.head();
     Manifest manifest = head.manifest();
     var history = new History(key, manifest);
-    var expired = new HistoryPoint.AtTime(timeMillis - 1);
-    long sequence = session.findRetainedPrefixEnd(history, expired).sequence();
+    long sequence = findExpiredSequence(session, history, timeMillis);
     if (sequence == manifest.getStart().sequence()) {
       return head;
     }
@@ -195,6 +198,33 @@ public final class CollectCommand implements Callable<Integer> {
     cutCount.incrementAndGet();
     // The CAS also succeeds if the bucket has lost a later head, whose blobs must stay (R18).
     return session.readIntactHead(key).head();
+  }
+
+  /** Returns the last sequence that precedes {@code timeMillis} by its stamp and by the store. */
+  private long findExpiredSequence(BucketSession session, History history, long timeMillis) {
+    Mark expired = session.findRetainedPrefixEnd(history, new HistoryPoint.AtTime(timeMillis - 1));
+    if (expired.sequence() == history.manifest().getStart().sequence()) {
+      return expired.sequence();
+    }
+    // The listing follows the read of the head, because the clocks may go wrong during the run.
+    Optional<ClockLag> limiting =
+        session.listKeys(ClockLag.PREFIX).stream()
+            .flatMap(key -> ClockLag.parseKey(key).stream())
+            .filter(lag -> lag.limitCutMillis(timeMillis) <= expired.timeMillis())
+            .min(Comparator.comparingLong(lag -> lag.limitCutMillis(timeMillis)));
+    if (limiting.isEmpty()) {
+      return expired.sequence();
+    }
+    ClockLag lag = limiting.get();
+    if (reportedLags.add(lag)) {
+      output
+          .getErr()
+          .printf(
+              "keeping more history, because nodes stamped writes up to %d s behind the store's clock: %s%n",
+              lag.lagMillis() / 1000, lag.getKey());
+    }
+    var point = new HistoryPoint.AtTime(lag.limitCutMillis(timeMillis) - 1);
+    return session.findRetainedPrefixEnd(history, point).sequence();
   }
 
   private static Manifest rewriteHistory(

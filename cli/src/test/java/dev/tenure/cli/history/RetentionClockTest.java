@@ -2,22 +2,50 @@ package dev.tenure.cli.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tenure.testing.ExpectedFailure;
+import dev.tenure.cli.common.BucketSession;
+import dev.tenure.core.bucket.Json;
+import dev.tenure.node.clock.ClockLag;
 import dev.tenure.wire.FormatVersion;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
+/** The fixture stamps its writes in the first hour of 1970. */
 class RetentionClockTest extends MessageFixtureTest {
-  @Test
-  @ExpectedFailure(message = "the history after the collection")
-  void keepsRecentWritesThatWrongClocksHaveStampedAsOld() {
+  @BeforeEach
+  void createObject() {
     createClusterWithFormat(FormatVersion.ERASURE_LIMIT);
     appendValue("first");
     appendValue("second");
+  }
 
-    checkSuccess(run("collect", "--retention", "30d"));
+  @Test
+  void keepsRecentWritesThatWrongClocksHaveStampedAsOld() {
+    String key = storeLag(Duration.ofDays(29));
 
+    Result result = run("collect", "--retention", "30d");
+
+    checkSuccess(result);
     assertThat(readHistory("test", "board/large"))
         .as("the history after the collection")
         .contains("first");
+    assertThat(result.errorOutput()).contains(key);
+  }
+
+  @Test
+  void erasesThoseWritesOnceTheyAreOldByTheClockOfTheStore() {
+    storeLag(Duration.ofDays(31));
+
+    checkSuccess(run("collect", "--retention", "30d"));
+
+    assertThat(readHistory("test", "board/large")).doesNotContain("first");
+  }
+
+  private String storeLag(Duration writeAge) {
+    var lag = new ClockLag(0, System.currentTimeMillis() - writeAge.toMillis());
+    try (BucketSession session = openSession("test")) {
+      session.writeKey(lag.getKey(), null, Json.encode(lag));
+    }
+    return lag.getKey();
   }
 }

@@ -2,6 +2,7 @@ package dev.tenure.node.clock;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -58,6 +59,15 @@ public final class NodeClock {
   public long getWallMillis() {
     long elapsedMillis = monotonicMillis.getAsLong();
     return elapsedMillis + selectOffset(wallMillis.getAsLong() - elapsedMillis);
+  }
+
+  /** Is present if {@link #getWallMillis} is over a minute behind the store's clock. */
+  Optional<ClockLag> findLag() {
+    OptionalLong storeOffset = store.findOffset();
+    return storeOffset.isEmpty()
+        ? Optional.empty()
+        : ClockLag.measureLag(
+            getWallMillis(), monotonicMillis.getAsLong() + storeOffset.getAsLong());
   }
 
   /** Whether the last vote has replaced the machine's clock. */
