@@ -24,11 +24,18 @@ public final class RestoreCommand implements Callable<Integer> {
       description = Converters.POINT_HELP)
   private String point = "";
 
+  @Option(
+      names = "--force",
+      description =
+          "Replace an earlier restore whose onRestore has not succeeded, without that call.")
+  private boolean isForced;
+
   @Override
   public Integer call() throws InterruptedException {
     Converters.requirePastPoint("--at", point);
     ObjectCommandRequest.Answer answer =
-        owner.runCommand(argument.getId(), "restore", Map.of("at", point));
+        owner.runCommand(
+            argument.getId(), isForced ? "force-restore" : "restore", Map.of("at", point));
     output.print(
         answer,
         "%s has its state of %s again, at position %s"

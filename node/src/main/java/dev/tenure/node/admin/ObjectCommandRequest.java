@@ -66,6 +66,8 @@ public record ObjectCommandRequest(
         switch (getParameter(parameters, "command")) {
           case "restore" ->
               new ObjectCommand.Restore(HistoryPoint.parse(getParameter(parameters, "at")));
+          case "force-restore" ->
+              new ObjectCommand.Restore(HistoryPoint.parse(getParameter(parameters, "at")), true);
           case "purge" ->
               new ObjectCommand.Purge(
                   parameters.containsKey("at")
@@ -82,7 +84,7 @@ public record ObjectCommandRequest(
               new ObjectCommand.ApplySalvage(true, parseSelection(parameters));
           default ->
               throw new IllegalArgumentException(
-                  "command must be restore, purge, delete, force-delete, release, salvage, force-salvage, salvage-positions or force-salvage-positions");
+                  "command must be restore, force-restore, purge, delete, force-delete, release, salvage, force-salvage, salvage-positions or force-salvage-positions");
         };
     return new ObjectCommandRequest(
         ObjectId.parse(getParameter(parameters, "object")),
@@ -102,7 +104,7 @@ public record ObjectCommandRequest(
    */
   public Optional<HostError> findClockConflict(long stampMillis, long machineMillis) {
     boolean selectsByTime =
-        command instanceof ObjectCommand.Restore(HistoryPoint.AtTime _)
+        command instanceof ObjectCommand.Restore(HistoryPoint.AtTime _, _)
             || command instanceof ObjectCommand.Purge(HistoryPoint.AtTime _);
     if (!selectsByTime
         || callerMillis == null

@@ -19,7 +19,6 @@ import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.object.model.TypeOptions;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.simulation.fleet.SimulatedNode;
-import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ServerFrame;
 import java.time.Duration;
@@ -155,27 +154,31 @@ class RestoreHandlerTest {
   }
 
   @Test
-  void servesNothingUntilTheHandlerHasSucceededForEachRestore() {
+  void servesNothingAndRefusesARestoreUntilTheHandlerHasSucceeded() {
     Position first = fleet.post(FIRST, "put title first").position();
     Position second = fleet.post(FIRST, "put title second").position();
     restoreScript = "throw";
     restoreState(first);
-    restoreState(second);
+    checkRefusal(second);
     assertThat(fleet.get(FIRST, "get").body()).startsWith("handler_failed: onRestore");
     fleet.runFor(Duration.ofMinutes(5));
 
     restoreScript = "append calls x";
     fleet.runFor(Duration.ofMinutes(1));
 
-    assertThat(restores).extracting(Restore::source).containsExactly(first, second);
-    assertThat(fleet.get(FIRST, "get").body()).isEqualTo("calls=xx title=second");
+    assertThat(restores).extracting(Restore::source).containsExactly(first);
+    assertThat(fleet.get(FIRST, "get").body()).isEqualTo("calls=x title=first");
   }
 
   @Test
-  void undoesARestoreWhoseMigrationNeverEnds() {
-    restoreState(restoreIntoAnEndlessMigration());
+  void undoesARestoreWhoseMigrationNeverEndsOnlyByForce() {
+    Position migrated = restoreIntoAnEndlessMigration();
+    checkRefusal(migrated);
 
-    assertThat(fleet.get(FIRST, "get").body()).isEqualTo("calls=xx title=new");
+    assertThat(executeRestore(migrated, true)).isInstanceOf(ObjectCommand.Done.class);
+
+    assertThat(fleet.get(FIRST, "get").body()).isEqualTo("calls=x title=new");
+    assertThat(restores).containsExactly(new Restore(migrated, migrated));
   }
 
   @Test
@@ -184,7 +187,6 @@ class RestoreHandlerTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the calls after the second restore")
   void callsTheHandlerOnItsOwnStateAfterAMigrationOfFortySeconds() {
     checkHandlerAfterMigration(Duration.ofSeconds(40));
   }
@@ -254,7 +256,18 @@ class RestoreHandlerTest {
   }
 
   private void restoreState(Position position) {
-    var command = new ObjectCommand.Restore(new HistoryPoint.AtPosition(position));
-    assertThat(fleet.executeCommand(FIRST, command)).isInstanceOf(ObjectCommand.Done.class);
+    assertThat(executeRestore(position, false)).isInstanceOf(ObjectCommand.Done.class);
+  }
+
+  private void checkRefusal(Position position) {
+    assertThat(executeRestore(position, false))
+        .isInstanceOfSatisfying(
+            ObjectCommand.Failed.class,
+            failed -> assertThat(failed.error().message()).contains("give --force"));
+  }
+
+  private ObjectCommand.Result executeRestore(Position position, boolean isForced) {
+    return fleet.executeCommand(
+        FIRST, new ObjectCommand.Restore(new HistoryPoint.AtPosition(position), isForced));
   }
 }

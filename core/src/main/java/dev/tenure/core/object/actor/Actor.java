@@ -245,11 +245,11 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
   }
 
   @Override
-  public void reportPendingRestore(Runnable onEnded) {
+  public void reportPendingRestore(Consumer<Boolean> callback) {
     if (wakeUpTimer.hasRestoreNotice()) {
-      enqueue(new ActivationWork(onEnded));
+      enqueue(new ActivationWork(callback));
     } else {
-      onEnded.run();
+      callback.accept(true);
     }
   }
 

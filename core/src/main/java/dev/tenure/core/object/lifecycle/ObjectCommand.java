@@ -12,8 +12,15 @@ import java.util.List;
 
 /** An operation that the host itself runs on an object's owner. */
 public sealed interface ObjectCommand {
-  /** Appends the state at {@code point} as new writes. */
-  record Restore(HistoryPoint point) implements ObjectCommand {}
+  /**
+   * Appends the state at {@code point} as new writes. Only if {@code isForced} may it replace a
+   * restore whose {@code onRestore} has not committed.
+   */
+  record Restore(HistoryPoint point, boolean isForced) implements ObjectCommand {
+    public Restore(HistoryPoint point) {
+      this(point, false);
+    }
+  }
 
   /** Deletes the object at once, without its application. */
   record Delete() implements ObjectCommand {}
@@ -51,7 +58,8 @@ public sealed interface ObjectCommand {
 
   default void write(ByteWriter writer) {
     switch (this) {
-      case Restore(HistoryPoint point) -> point.write(writer.writeByte(0));
+      case Restore(HistoryPoint point, boolean isForced) ->
+          point.write(writer.writeByte(isForced ? 8 : 0));
       case Purge(HistoryPoint point) -> point.write(writer.writeByte(1));
       case Delete _ -> writer.writeByte(2);
       case DeliverSalvage(List<byte[]> records) ->
@@ -81,6 +89,7 @@ public sealed interface ObjectCommand {
       case 6 ->
           new ApplySalvage(reader.readBoolean(), Fields.readList(reader, PositionRange::read));
       case 7 -> new Release();
+      case 8 -> new Restore(HistoryPoint.read(reader), true);
       default -> throw new MalformedDataException("unknown object command tag " + tag);
     };
   }

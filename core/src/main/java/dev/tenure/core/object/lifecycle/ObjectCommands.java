@@ -129,12 +129,13 @@ public final class ObjectCommands<R extends ResidentObject> {
       callback.accept(createUnknown(id));
     } else if (command instanceof ObjectCommand.Delete) {
       deletions.deleteByForce(id, status, deadlineNanos, callback);
-    } else if (head.isLive() && command instanceof ObjectCommand.Restore(HistoryPoint point)) {
+    } else if (head.isLive() && command instanceof ObjectCommand.Restore restore) {
       new SchemaRollback(
               host,
               id,
               status,
-              point,
+              restore.point(),
+              restore.isForced(),
               () -> router.isExpired(deadlineNanos),
               withValue(
                   callback,
@@ -190,13 +191,13 @@ public final class ObjectCommands<R extends ResidentObject> {
       long deadlineNanos,
       Consumer<Result> callback) {
     switch (command) {
-      case ObjectCommand.Restore(HistoryPoint point) ->
+      case ObjectCommand.Restore restore ->
           editRunner.startOrJoin(
               object,
               command,
               deadlineNanos,
               callback,
-              (deadline, onResult) -> restores.startRestore(object, point, deadline, onResult));
+              (deadline, onResult) -> restores.startRestore(object, restore, deadline, onResult));
       case ObjectCommand.Delete _ -> {
         object.delete();
         deletions.reportDeletion(object, callback);

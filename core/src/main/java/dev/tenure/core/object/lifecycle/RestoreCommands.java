@@ -13,6 +13,7 @@ import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.core.storage.history.RestoreNotices;
 import dev.tenure.core.storage.history.RestoredState;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -24,11 +25,9 @@ import java.util.function.LongSupplier;
  * <p>Thread: the object's shard.
  */
 final class RestoreCommands<R extends ResidentObject> {
-  /**
-   * The restore may be meant to undo one whose migration never ends. It exceeds the default timeout
-   * of a handler.
-   */
-  private static final long HANDLER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+  /** The refusal must reach the sender of the command before its timeout. */
+  private static final long HANDLER_TIMEOUT_NANOS =
+      CommandRouter.TIMEOUT_NANOS - TimeUnit.SECONDS.toNanos(15);
 
   private final Scheduler scheduler;
   private final CommandRouter<R> router;
@@ -42,23 +41,34 @@ final class RestoreCommands<R extends ResidentObject> {
 
   void startRestore(
       ClaimedObject<R> object,
-      HistoryPoint point,
+      ObjectCommand.Restore command,
       LongSupplier deadline,
       Consumer<Result> callback) {
-    // The handler of an earlier restore runs on its own state, unless it is defective.
-    var isReported = new Pending<Boolean>();
-    if (object.isHibernating()) {
-      isReported.complete(false);
-    } else {
-      object.getResident().reportPendingRestore(() -> isReported.complete(true));
+    HistoryPoint point = command.point();
+    Runnable readState =
+        () ->
+            object.readState(
+                point, result -> checkState(object, point, result, deadline, callback));
+    if (command.isForced()) {
+      readState.run();
+      return;
     }
+    // The handler of an earlier restore must run on its own state.
+    var isReported = new Pending<Boolean>();
+    object.getResident().reportPendingRestore(isReported::complete);
     if (!isReported.isComplete()) {
       scheduler.schedule(HANDLER_TIMEOUT_NANOS, () -> isReported.complete(false));
     }
     isReported.await(
-        _ ->
-            object.readState(
-                point, result -> checkState(object, point, result, deadline, callback)));
+        result -> {
+          if (result) {
+            readState.run();
+          } else if (object.isRunning()) {
+            callback.accept(toResult(RestoreNotices.createRefusal(object.getId())));
+          } else {
+            callback.accept(CommandResults.createMoved(object.getId()));
+          }
+        });
   }
 
   private void checkState(

@@ -84,9 +84,10 @@ public interface ResidentObject {
   void requestPurge(PurgeRequest request, Consumer<Optional<HostError>> callback);
 
   /**
-   * Runs {@code onRestore} if a restore awaits it. {@code onEnded} also runs if the handler fails.
+   * Runs {@code onRestore} if a restore awaits it. {@code callback} gets false if one may still
+   * await it, because a handler has failed or the object has stopped.
    */
-  void reportPendingRestore(Runnable onEnded);
+  void reportPendingRestore(Consumer<Boolean> callback);
 
   /** Lets the application delete the object, or refuse to. */
   void requestDeletion(Consumer<HostError> onRefused);

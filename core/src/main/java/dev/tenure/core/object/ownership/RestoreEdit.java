@@ -41,9 +41,13 @@ import org.jspecify.annotations.Nullable;
 public record RestoreEdit(StateSnapshot target, TypeOptions options, @Nullable DroppedState dropped)
     implements StateEdit {
   /** What the edit needs of a state that is no longer in memory. */
-  public record DroppedState(int schemaVersion, boolean hasPartialCopy) {
+  public record DroppedState(
+      int schemaVersion, boolean hasPartialCopy, List<Restore> pendingRestores) {
     DroppedState(ObjectState state) {
-      this(state.getSchemaVersion(), CopyMarks.hasPartialCopy(state));
+      this(
+          state.getSchemaVersion(),
+          CopyMarks.hasPartialCopy(state),
+          RestoreNotices.listPending(state));
     }
   }
 
@@ -65,8 +69,10 @@ public record RestoreEdit(StateSnapshot target, TypeOptions options, @Nullable D
         selectSchemaVersion(dropped == null ? current.getSchemaVersion() : dropped.schemaVersion());
     marks.add(keepsSchemaVersion() ? SystemKeys.NO_CHANGE : createMigrationMark());
     if (options.handlesRestore()) {
-      marks.add(
-          RestoreNotices.createAddition(new Restore(target.getPosition(), current.getPosition())));
+      marks.addAll(
+          RestoreNotices.createReplacement(
+              dropped == null ? RestoreNotices.listPending(current) : dropped.pendingRestores(),
+              new Restore(target.getPosition(), current.getPosition())));
     }
     List<Operation> clearing =
         dropped == null ? StateEdit.listRollback(current) : listRangeDeletions(dropped);

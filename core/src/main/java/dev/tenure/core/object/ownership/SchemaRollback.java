@@ -16,6 +16,7 @@ import dev.tenure.core.storage.history.HistoryResult.Cause;
 import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.history.LifecycleMarks;
+import dev.tenure.core.storage.history.RestoreNotices;
 import dev.tenure.core.storage.state.Deduplication;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.StateSnapshot;
@@ -29,6 +30,7 @@ import java.util.function.Consumer;
  *
  * <p>Thread: the event loop.
  *
+ * @param isForced whether it may replace a restore whose {@code onRestore} has not committed
  * @param isExpired whether the command's sender may have reported a timeout
  * @param callback gets the last position, or an empty result if the outcome is unknown
  */
@@ -37,6 +39,7 @@ public record SchemaRollback(
     ObjectId id,
     HeadStatus status,
     HistoryPoint point,
+    boolean isForced,
     BooleanSupplier isExpired,
     Consumer<HistoryResult<Optional<Position>>> callback) {
 
@@ -109,6 +112,8 @@ public record SchemaRollback(
               memory.close();
               if (current.getSystemValue(LifecycleMarks.DELETED) != null) {
                 refuseRestore("has deleted itself");
+              } else if (!isForced && RestoreNotices.findOldest(current) != null) {
+                callback.accept(RestoreNotices.createRefusal(id));
               } else {
                 readTarget(
                     base, history, new RestoreEdit.DroppedState(current), current.getTimeMillis());

@@ -1,14 +1,19 @@
 package dev.tenure.core.object.turn;
 
+import dev.tenure.core.storage.history.RestoreNotices;
+import java.util.function.Consumer;
+
 /**
  * Runs only the handlers that precede any other, such as {@code onRestore}.
  *
- * @param onEnded runs on the shard, also if they fail or the object stops
+ * @param callback runs on the shard, and gets whether no restore awaits its handler. It gets false
+ *     if the object stops.
  */
-public record ActivationWork(Runnable onEnded) implements Work {
+public record ActivationWork(Consumer<Boolean> callback) implements Work {
   @Override
   public void run(ObjectRuntime runtime) {
-    runtime.emit(_ -> onEnded.run());
+    boolean isReported = RestoreNotices.findOldest(runtime.getState()) == null;
+    runtime.emit(_ -> callback.accept(isReported));
   }
 
   @Override
@@ -18,6 +23,6 @@ public record ActivationWork(Runnable onEnded) implements Work {
 
   @Override
   public void cancel() {
-    onEnded.run();
+    callback.accept(false);
   }
 }
