@@ -29,7 +29,7 @@ Only the last was built. Positions now only go down, so the pass that raised the
   exists. A repeated create could land late and bring the key back, so each attempt has a new id.
 - **Without a hold the commands still work,** for read-only credentials, and fail only if they meet an erasure.
 
-`tools/model/holds.pml` passes with 3.3 million states, and its nine mutations fail.
+`tools/model/holds.pml` passes with 4.4 million states, and its ten mutations fail.
 
 ## Receipts
 

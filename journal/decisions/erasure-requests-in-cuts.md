@@ -17,10 +17,23 @@ carried it out. The first scan of the heads also preceded the hold, so an erasur
 | **An operator's erasure stores the held head before its request** | Exact, and needs no clock: the command needs the bucket anyway. Chosen. |
 | **Go back by the stamp only over records that the erasure would destroy or that hold no data** | A wrong clock can then only omit the erasure, and only one that a fault has delayed. Chosen for handlers, for earlier nodes and for generations that are already stored. |
 
-What remains is a handler's request in the window that a message or a surviving write depends on. The command sees the same bucket whether it was confirmed
-just before or just after its start, and must include it in the first case. The copy then has the object's whole history, and `restore-backup OBJECT` takes the state before a deletion.
+## A request that a message or a kept write depends on
 
-`holds.pml` is unchanged: the earlier held head has the same invariant, and the listing after the request stays.
+Going back over it also takes other objects back, so it needs a proof that the request is late.
+
+| Option | Verdict |
+|---|---|
+| Copy the records, and cancel the request | A transaction that sends its balance and deletes itself would then be half applied. |
+| Bound the owner's clock by its lease, or the record by the segments' modification times | Both leave a window of seconds, and neither survives a step of a clock. |
+| Fail the command | An application that deletes objects all the time would have no backup. |
+| Prove that the request follows the start of the command's process: the owner's listing shows the hold, and took less than the command took to start | Built, and refuted twice by `holds.pml`. The request can then precede the hold, and so can the listing of its own erasure, or of its sender's. The positions that the cut needs are then erased, and a message is lost. |
+| **Prove that it follows the hold: each renewal states the hold's age, and the owner reads it right after the request** | Chosen. If the read took less than that age, the owner marks the request. Both are durations on one monotonic clock, and the cut keeps the instant of R20. |
+
+The stamp must agree too, because a monotonic clock stops while a machine is suspended. An object has one such read at a time, which bounds those of a handler that purges in each write.
+
+**What no design can fix.** An owner confirms a request without the bucket, and learns of a hold only by a later read. For as long as that read takes, it sees the same whether the request
+was just before or just after the hold, and the cut must include it in the first case. That window is now the first renewal of 250 ms instead of over 6 s, and longer only while a fault delays the read.
+It also stays for an owner of 0.3.0, and by the error of a clock that is behind. The copy then has the object's whole history, and `restore-backup OBJECT` takes the state before a deletion.
 
 ## The hold comes first
 

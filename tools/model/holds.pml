@@ -16,6 +16,7 @@
 #define NO_FINAL_CHECK 7
 #define SWEEP_BEFORE_EXPIRY 8
 #define NO_LOWERING 9
+#define MARK_REQUEST_BEFORE_HOLD 10
 #define MUTATED(name) (MUTATION == name)
 #ifndef MUTATION
 #define MUTATION 0
@@ -24,6 +25,9 @@
 
 byte last[2], head[2], start[2], heldStart[2], heldLast[2] = NONE;
 bool hasHold;
+
+/* The position before a request that its owner may mark as late. */
+byte beforeRequest[2] = NONE;
 
 inline storeHeld(object, position) {
   d_step {
@@ -34,7 +38,15 @@ inline storeHeld(object, position) {
   }
 }
 
-active proctype Message() { last[0] = 1; last[1] = 1; last[0] = 2 }
+/* The send and the application may each request an erasure. */
+inline appendRequest(object) {
+  d_step {
+    beforeRequest[object] = (hasHold || MUTATED(MARK_REQUEST_BEFORE_HOLD) -> last[object] : NONE);
+    last[object]++
+  }
+}
+
+active proctype Message() { appendRequest(0); appendRequest(1); last[0] = 2 }
 
 active [2] proctype Eraser() {
   byte object = _pid - 1, requested;
@@ -84,14 +96,26 @@ inline readObject(object) {
   }
 }
 
+/* The mark may be missing. */
+inline selectPosition(object) {
+  atomic {
+    if
+    :: first <= beforeRequest[object] && beforeRequest[object] < end ->
+       cut[object] = beforeRequest[object]
+    :: cut[object] = end
+    fi;
+    first = 0; end = 0
+  }
+}
+
 active proctype Backup() {
   byte confirmed[2], cut[2], copied[2] = NONE, first, end, index;
   bool isReadable = true, isCapped;
   d_step { hasHold = true; confirmed[0] = last[0]; confirmed[1] = last[1] }
   readObject(0);
-  d_step { cut[0] = end; first = 0; end = 0 }
+  selectPosition(0);
   readObject(1);
-  d_step { cut[1] = end; first = 0; end = 0 }
+  selectPosition(1);
   do
   :: d_step { cut[1] == 1 && cut[0] == 0 && !MUTATED(NO_LOWERING) -> cut[1] = 0 }
   :: d_step { cut[0] == 2 && cut[1] == 0 && !MUTATED(NO_LOWERING) -> cut[0] = 1 }

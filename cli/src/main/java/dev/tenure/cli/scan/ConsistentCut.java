@@ -147,7 +147,15 @@ public final class ConsistentCut {
   }
 
   private Position excludeLateErasure(StoredObject object, Position position) {
-    return new ErasureRequests(session, object).excludeLateRequest(position, startMillis);
+    return new ErasureRequests(session, object)
+        .excludeProvenRequest(
+            position, startMillis, request -> followsHold(object.history().objectKey(), request));
+  }
+
+  private boolean followsHold(ObjectKey key, Position request) {
+    CutHold acquired = hold;
+    return acquired != null
+        && session.<Boolean>await(callback -> acquired.checkLateRequest(key, request, callback));
   }
 
   private void visitWithinBounds(

@@ -15,6 +15,7 @@ import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.WriteRecord;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 
 /**
@@ -32,15 +33,47 @@ public record ErasureRequests(BucketSession session, StoredObject object) {
    * so a wrong clock cannot cause a loss.
    */
   public Position excludeLateRequest(Position end, long minTimeMillis) {
+    return findLatePredecessor(end, minTimeMillis, _ -> true, ErasureRequests::isOmittable)
+        .filter(_ -> isUnblockedErasure(readState(end)))
+        .orElse(end);
+  }
+
+  /**
+   * Like {@link #excludeLateRequest}, but it also goes back over writes and messages, to before a
+   * request whose position {@code isProvenLate}. The stamp must agree, because a monotonic clock
+   * can stop while its machine is suspended.
+   */
+  Position excludeProvenRequest(
+      Position end, long minTimeMillis, Predicate<Position> isProvenLate) {
+    var hasRequest = new AtomicBoolean();
+    Position position =
+        findLatePredecessor(
+                end,
+                minTimeMillis,
+                request -> {
+                  hasRequest.set(true);
+                  return isProvenLate.test(request);
+                },
+                _ -> true)
+            .orElse(end);
+    return hasRequest.get() ? excludeLateRequest(position, minTimeMillis) : end;
+  }
+
+  private Optional<Position> findLatePredecessor(
+      Position end,
+      long minTimeMillis,
+      Predicate<Position> isSelected,
+      Predicate<WriteRecord> isOmittable) {
     History history = object.history();
     if (history.getLast().timeMillis() < minTimeMillis) {
-      return end;
+      return Optional.empty();
     }
     Mark start = session.findRetainedPrefixEnd(history, new HistoryPoint.AtTime(minTimeMillis - 1));
     return findPredecessor(
-            start.position(), end, LifecycleMarks::isErasureRequest, ErasureRequests::isOmittable)
-        .filter(_ -> isUnblockedErasure(readState(end)))
-        .orElse(end);
+        start.position(),
+        end,
+        record -> LifecycleMarks.requestsErasure(record) && isSelected.test(record.position()),
+        isOmittable);
   }
 
   /**
@@ -52,7 +85,7 @@ public record ErasureRequests(BucketSession session, StoredObject object) {
       return end;
     }
     Position start = object.head().manifest().getStart().position();
-    return findPredecessor(start, end, LifecycleMarks::isDeletion, _ -> true)
+    return findPredecessor(start, end, ErasureRequests::isDeletion, _ -> true)
         .orElse(Position.START);
   }
 
@@ -60,7 +93,7 @@ public record ErasureRequests(BucketSession session, StoredObject object) {
   private Optional<Position> findPredecessor(
       Position start,
       Position end,
-      Predicate<Operation> isRequest,
+      Predicate<WriteRecord> isRequest,
       Predicate<WriteRecord> isOmittable) {
     Position found = null;
     Position previous = start;
@@ -74,7 +107,7 @@ public record ErasureRequests(BucketSession session, StoredObject object) {
         // The states inside an import are partial.
         if (record.principal().equals(ObjectImporter.PRINCIPAL) || !isOmittable.test(record)) {
           found = null;
-        } else if (found == null && record.operations().stream().anyMatch(isRequest)) {
+        } else if (found == null && isRequest.test(record)) {
           found = ConsistentCut.findRetainedPosition(object.head(), previous);
         }
         previous = RestoreMarks.leavesPartialRestore(record) ? previous : record.position();
@@ -94,8 +127,12 @@ public record ErasureRequests(BucketSession session, StoredObject object) {
         : !state.scanOutbox(0).hasNext();
   }
 
+  private static boolean isDeletion(WriteRecord record) {
+    return record.operations().stream().anyMatch(LifecycleMarks::isDeletion);
+  }
+
   private static boolean isOmittable(WriteRecord record) {
-    boolean isDeletion = record.operations().stream().anyMatch(LifecycleMarks::isDeletion);
+    boolean isDeletion = isDeletion(record);
     return record.operations().stream()
         .allMatch(
             operation ->

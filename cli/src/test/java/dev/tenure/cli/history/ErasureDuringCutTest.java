@@ -12,6 +12,7 @@ import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Verdict;
 import dev.tenure.core.object.model.OutboxEntry;
+import dev.tenure.core.object.model.SystemKeys;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
 import dev.tenure.core.storage.history.Head;
@@ -25,6 +26,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -664,6 +666,43 @@ class ErasureDuringCutTest extends MessageFixtureTest {
     return write.epoch() <= visit.head().erasureLimit().deletedEpoch()
         || (write.epoch() <= visit.position().epoch()
             && write.sequence() <= visit.position().sequence());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "deleted, true, none, 1",
+    "deleted, true, delete, 1",
+    "purge, true, none, 1",
+    "purge, true, purge, 1",
+    "deleted, false, delete, 2",
+    "purge, false, purge, 2"
+  })
+  void omitsARequestAndItsMessageOnlyIfItIsMarkedAsLate(
+      String requestKey, boolean isMarked, String erasure, long expectedSequence) {
+    createObjects(5);
+    Runnable requestErasure =
+        () -> {
+          OutboxEntry.Delivery message =
+              sendMessage(FIRST, SECOND, LATER_MILLIS, SystemKeys.putNumber(requestKey, 1));
+          applyMessage(FIRST, message, LATER_MILLIS);
+          if (isMarked) {
+            markLateRequest(FIRST, message.order());
+          }
+          eraseObject(FIRST, erasure);
+        };
+
+    assertThat(visitCut(requestErasure, null)).isEmpty();
+
+    assertThat(List.of(getSequence(FIRST), getSequence(SECOND))).containsOnly(expectedSequence);
+  }
+
+  private void markLateRequest(ObjectId id, Position request) {
+    String holdKey = listKeys(HoldKeys.HOLD_PREFIX).findFirst().orElseThrow();
+    UUID holdId = UUID.fromString(holdKey.replaceFirst(".*/", ""));
+    try (BucketSession session = openSession("test")) {
+      session.writeKey(
+          HoldKeys.getRequestKey(holdId, ObjectKey.of(id), request), null, new byte[1]);
+    }
   }
 
   private List<String> visitCut(Runnable betweenVisits) {

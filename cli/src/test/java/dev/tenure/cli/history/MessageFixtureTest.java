@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -76,11 +77,16 @@ abstract class MessageFixtureTest extends BackupFixtureTest {
         Json.encode(new ClusterIdentity(CLUSTER_ID, firstEpoch), version));
   }
 
-  OutboxEntry.Delivery sendMessage(ObjectId sender, ObjectId target, long timeMillis) {
+  OutboxEntry.Delivery sendMessage(
+      ObjectId sender, ObjectId target, long timeMillis, Operation... otherOperations) {
     Position order = readNextPosition(sender);
     var message =
         new OutboxEntry.Delivery(order.sequence(), target, CLUSTER_ID, order, new byte[0], false);
-    appendRecord(sender, timeMillis, new Operation.AddOutboxEntry(message.id(), message.encode()));
+    var send = new Operation.AddOutboxEntry(message.id(), message.encode());
+    appendRecord(
+        sender,
+        timeMillis,
+        Stream.concat(Stream.of(send), Stream.of(otherOperations)).toArray(Operation[]::new));
     return message;
   }
 

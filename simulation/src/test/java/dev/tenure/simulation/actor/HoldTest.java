@@ -20,6 +20,7 @@ import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.simulation.objects.BucketAccess;
 import dev.tenure.simulation.port.BucketStore;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
@@ -76,6 +77,34 @@ class HoldTest {
     assertThat(readObject(hold).history().getLast().position()).isEqualTo(confirmed);
     releaseHold(hold);
     checkErasedWithin(Duration.ofSeconds(65));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"put key later;purge", "send second put key value;delete-object"})
+  void marksARequestOfAHandlerInTheFirstSecondOfTheHold(String script) {
+    CutHold hold = acquireHold();
+    runWithRenewals(Duration.ofMillis(750));
+
+    Position request = objects.post(FIRST, script).position();
+    objects.runFor(Duration.ofSeconds(5));
+
+    assertThat(isLateRequest(hold, request)).isTrue();
+    releaseHold(hold);
+    checkErasedWithin(Duration.ofSeconds(65));
+  }
+
+  @Test
+  void doesNotMarkAnEarlierRequestWhoseListingIsDelayed() {
+    objects.setUnavailablePrefix(HoldKeys.PREFIX);
+    Position request = objects.post(FIRST, "purge").position();
+    CutHold hold = acquireHold();
+    runWithRenewals(Duration.ofSeconds(3));
+
+    objects.setUnavailablePrefix(null);
+    objects.runFor(Duration.ofSeconds(10));
+
+    assertThat(readObject(hold).isHeld()).isTrue();
+    assertThat(isLateRequest(hold, request)).isFalse();
   }
 
   @Test
@@ -138,13 +167,17 @@ class HoldTest {
         .orElseThrow();
   }
 
+  private boolean isLateRequest(CutHold hold, Position request) {
+    return backup.await(callback -> hold.checkLateRequest(KEY, request, callback));
+  }
+
   private void releaseHold(CutHold hold) {
     backup.<Boolean>await(callback -> hold.release(() -> callback.accept(true)));
   }
 
   /** The backup has a clock of its own, which otherwise stands still. */
   private void runWithRenewals(Duration duration) {
-    Duration step = Duration.ofSeconds(10);
+    Duration step = Collections.min(List.of(duration, Duration.ofSeconds(10)));
     for (long count = duration.dividedBy(step); count > 0; count--) {
       backup.<Boolean>await(
           callback ->

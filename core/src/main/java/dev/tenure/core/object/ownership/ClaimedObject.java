@@ -23,6 +23,7 @@ import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.core.storage.history.LateRequests;
 import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.history.LostWrites;
 import dev.tenure.core.storage.history.Manifest;
@@ -98,6 +99,7 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
   private boolean isAborted;
   private boolean hasEnded;
   private boolean hasBackgroundTask;
+  private boolean isMarkingRequest;
 
   /** {@code claim} is null unless the bucket has yet to get {@code stored} (R22). */
   ClaimedObject(
@@ -238,6 +240,12 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
 
   @Override
   public long append(WriteRecord record) {
+    // A handler may purge in each write, also in a bucket outage.
+    if (!isMarkingRequest && LifecycleMarks.requestsErasure(record)) {
+      isMarkingRequest = true;
+      new LateRequests(host.backgroundStore())
+          .markRequest(key, record.position(), () -> isMarkingRequest = false);
+    }
 
     long bufferedBytes = checkpointer.getBufferedBytes();
     lastRecordMillis = record.timeMillis();

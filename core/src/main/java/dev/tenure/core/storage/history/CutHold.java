@@ -1,12 +1,15 @@
 package dev.tenure.core.storage.history;
 
+import dev.tenure.api.Position;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.RandomIds;
+import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.wire.MalformedDataException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
@@ -23,6 +26,7 @@ import java.util.function.Consumer;
  */
 public final class CutHold {
   private static final long RENEWAL_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long FIRST_RENEWAL_NANOS = Duration.ofMillis(250).toNanos();
   private static final long RETRY_NANOS = Duration.ofMillis(50).toNanos();
 
   /** The attempts span about 10 s. */
@@ -30,14 +34,20 @@ public final class CutHold {
 
   private static final int ACCESS_DENIED = 403;
 
-  /** {@code nonce} changes the ETag, by which {@link HoldSweeper} sees a renewal. */
-  record Body(UUID nonce) {}
+  /**
+   * @param nonce changes the ETag, by which {@link HoldSweeper} sees a renewal
+   * @param ageNanos the key had existed for at least this long when this body was sent
+   */
+  record Body(UUID nonce, long ageNanos) {}
 
   private final HistoryStore store;
   private final ConditionalWriter writer;
   private final long firstEpoch;
   private final UUID id;
+  private final TaskLimiter renewals = new TaskLimiter(1);
   private Cancellable timer = Cancellable.NONE;
+  private long creationNanos;
+  private boolean isReleased;
 
   private CutHold(HistoryStore store, long firstEpoch) {
     this.store = store;
@@ -57,10 +67,49 @@ public final class CutHold {
     store.getBucket().get(getKey(), found -> callback.accept(found.isPresent()));
   }
 
+  /** Reports whether the request at {@code position} is one of the {@link LateRequests}. */
+  public void checkLateRequest(ObjectKey objectKey, Position position, Consumer<Boolean> callback) {
+    store
+        .getBucket()
+        .get(
+            HoldKeys.getRequestKey(id, objectKey, position),
+            found -> callback.accept(found.isPresent()));
+  }
+
+  /** Reports how long a hold has existed at least. That is 0 if it is missing or unreadable. */
+  static void readAgeNanos(HistoryStore store, UUID holdId, Consumer<Long> callback) {
+    String key = HoldKeys.getHoldKey(holdId);
+    store
+        .getBucket()
+        .get(
+            key,
+            found ->
+                callback.accept(
+                    found.map(stored -> decodeAgeNanos(key, stored.body())).orElse(0L)));
+  }
+
+  /** The hold of a command of release 0.3.0 has no age. */
+  private static long decodeAgeNanos(String key, byte[] body) {
+    try {
+      return Json.decode(key, body, Body.class).ageNanos();
+    } catch (MalformedDataException _) {
+      return 0;
+    }
+  }
+
   /** Ends the hold. If the bucket fails, the hold expires instead. */
   public void release(Runnable onDone) {
+    isReleased = true;
     timer.cancel();
-    writer.deleteOnce(getKey(), onDone);
+    // Some stores create a missing key on If-Match.
+    renewals.submit(
+        onEnded ->
+            writer.deleteOnce(
+                getKey(),
+                () -> {
+                  onEnded.run();
+                  onDone.run();
+                }));
   }
 
   /**
@@ -85,9 +134,10 @@ public final class CutHold {
     writer.writeOnce(
         getKey(),
         null,
-        createBody(),
+        createBody(0),
         result -> {
           if (result instanceof Bucket.Stored) {
+            creationNanos = store.getScheduler().getMonotonicNanos();
             scheduleRenewal();
             callback.accept(Optional.of(this));
             return;
@@ -106,8 +156,14 @@ public final class CutHold {
         });
   }
 
+  /** The first renewals double the age, which owners need for {@link LateRequests}. */
   private void scheduleRenewal() {
-    timer = store.getScheduler().schedule(RENEWAL_NANOS, this::renewKey);
+    long delayNanos = Math.clamp(getAgeNanos(), FIRST_RENEWAL_NANOS, RENEWAL_NANOS);
+    timer = store.getScheduler().schedule(delayNanos, this::renewKey);
+  }
+
+  private long getAgeNanos() {
+    return store.getScheduler().getMonotonicNanos() - creationNanos;
   }
 
   private void renewKey() {
@@ -117,12 +173,19 @@ public final class CutHold {
         .get(
             getKey(),
             found ->
-                found.ifPresent(
-                    stored -> writer.writeOnce(getKey(), stored.etag(), createBody(), _ -> {})));
+                found
+                    .filter(_ -> !isReleased)
+                    .map(Bucket.Found::etag)
+                    .ifPresent(this::writeRenewal));
   }
 
-  private byte[] createBody() {
-    return Json.encode(new Body(RandomIds.createId(store.getRandom())));
+  private void writeRenewal(String etag) {
+    renewals.submit(
+        onEnded -> writer.writeOnce(getKey(), etag, createBody(getAgeNanos()), _ -> onEnded.run()));
+  }
+
+  private byte[] createBody(long ageNanos) {
+    return Json.encode(new Body(RandomIds.createId(store.getRandom()), ageNanos));
   }
 
   private String getKey() {

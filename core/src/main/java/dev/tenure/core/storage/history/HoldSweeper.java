@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,7 +81,12 @@ public final class HoldSweeper {
   private void eraseHeldHeads(List<Bucket.Entry> entries, Runnable onDone) {
     List<HoldKeys.HeadKey> keys =
         entries.stream().flatMap(entry -> HoldKeys.HeadKey.parse(entry.key()).stream()).toList();
-    if (keys.isEmpty()) {
+    List<String> requestKeys =
+        entries.stream()
+            .map(Bucket.Entry::key)
+            .filter(key -> HoldKeys.parseRequestKey(key).isPresent())
+            .toList();
+    if (keys.isEmpty() && requestKeys.isEmpty()) {
       onDone.run();
       return;
     }
@@ -91,7 +97,17 @@ public final class HoldSweeper {
                     keys.stream().filter(key -> !holdIds.contains(key.holdId())).toList(),
                     MAX_CONCURRENT_OBJECTS,
                     this::eraseHeldHead,
-                    onDone));
+                    () -> deleteRequestKeys(requestKeys, holdIds, onDone)));
+  }
+
+  private void deleteRequestKeys(List<String> keys, List<UUID> openHoldIds, Runnable onDone) {
+    Countdown.runAll(
+        keys.stream()
+            .filter(key -> !openHoldIds.contains(HoldKeys.parseRequestKey(key).orElseThrow()))
+            .toList(),
+        MAX_CONCURRENT_OBJECTS,
+        store.getBucket()::delete,
+        onDone);
   }
 
   /** The blobs of a damaged object stay, for its repair. */

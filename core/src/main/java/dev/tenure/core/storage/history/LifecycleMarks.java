@@ -2,6 +2,7 @@ package dev.tenure.core.storage.history;
 
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.StateView;
+import dev.tenure.core.storage.state.WriteRecord;
 
 /** The system keys that say what an object has left unfinished. See also {@link CopyMarks}. */
 public final class LifecycleMarks {
@@ -31,6 +32,16 @@ public final class LifecycleMarks {
   public static boolean isErasureRequest(Operation operation) {
     return isDeletion(operation)
         || (operation instanceof Operation.SystemPut put && put.key().equals(PURGE));
+  }
+
+  /** Whether {@code record} requests a deletion or a purge. It runs for each write. */
+  public static boolean requestsErasure(WriteRecord record) {
+    for (Operation operation : record.operations()) {
+      if (isErasureRequest(operation)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether {@code operation} is the record of a call of {@code deleteObject}. */
