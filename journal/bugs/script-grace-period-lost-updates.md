@@ -6,3 +6,19 @@
 - **Fix.** A transaction that has used storage holds woken code for as long as it has a timer or call. The mark of earlier work lasts through computations.
 - **Cost.** Such a transaction that awaits the code that it woke waits for its own timer.
 - **Test.** `instance.test.ts`: "holds woken code" and "after a computation".
+
+## The first fix was incomplete
+
+- **Found by** another independent test. Release 0.3.0 has it too.
+- **Symptom.** The same lost update, if the transaction awaited compression, `node:crypto`, a promise of `node:timers` or a nested transaction, and in `blockConcurrencyWhile` whatever it awaited.
+- **Cause.** Only a timer or call of the runtime held woken code, only the innermost transaction's reads counted, and a block held nothing.
+- **Fix.** Any section that has used storage holds another event's woken code for the grace period, and while it has a timer or call. The gate cannot see I/O of Node.js, so the code then runs, because the section may be awaiting it.
+  If that code writes and does not resume the section, the section was waiting for something else, and its next write resets the object.
+- **Cost.** A section that has used storage, and awaits woken code, takes 250 ms longer. The reset also happens if the two write different keys.
+- **Test.** `transactions.test.ts`, "woken code in a transaction that has read", and the same for a block.
+
+| Rejected, by reading | Why |
+|---|---|
+| Hold woken code until the section ends | A section that awaits a queue's idle consumer would deadlock. |
+| Let the woken code's use of storage throw, as for earlier work | It fails that consumer too, and a long poll that only reads. |
+| Track more of Node's I/O | The next source would lose updates again. |

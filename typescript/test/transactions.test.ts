@@ -73,8 +73,8 @@ function countFailures(): Promise<number> {
 }
 
 /** Returns once the request waits in the object. */
-async function startPoll(user?: string): Promise<{ answer: Promise<unknown> }> {
-  const answer = request('poll', user);
+async function startPoll(user?: string, command = 'poll'): Promise<{ answer: Promise<unknown> }> {
+  const answer = request(command, user);
   await expect.poll(() => request('countWaiters')).toBe(1);
   return { answer };
 }
@@ -598,5 +598,25 @@ describe('a plain socket', () => {
     expect(times).toEqual([expect.any(String)]);
     expect(await request('readAutoResponseTimes')).toEqual(times);
     expect(await plain.exchange('ping')).toBe('pong');
+  });
+});
+
+describe.each(['transaction', 'block'])('woken code in a %s that has read', (kind) => {
+  async function incrementTwice(pauseName: string): Promise<unknown[]> {
+    const { answer } = await startPoll('ada', 'pollAndIncrement');
+    return Promise.all([request(`wakeAndIncrement/${kind},${pauseName}`), answer]);
+  }
+
+  test.each(['timer', 'nested', 'immediate', 'poll'])('loses no update: %s', async (pauseName) => {
+    expect(await incrementTwice(pauseName)).toEqual([null, null]);
+
+    expect(await request('list')).toEqual({ count: 2 });
+  });
+
+  test('fails the write that follows its own during long I/O of Node.js', async () => {
+    const [outcome] = await incrementTwice('untracked');
+
+    expect(outcome).toMatchObject({ code: 'handler_failed' });
+    expect(await request('list')).toEqual(kind === 'block' ? { count: 1 } : {});
   });
 });

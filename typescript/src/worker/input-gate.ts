@@ -131,10 +131,23 @@ export class InputGate {
     if (this.#isClosed || running === undefined) {
       return this.#isClosed;
     }
-    if (this.#innermost !== this.#root) {
-      // What a transaction wakes waits for its end, unless foreign code has had to join it anyway.
-      const transaction = this.#innermost.findTransaction();
-      return !transaction?.contains(running.section) || transaction.contains(section);
+    const innermost = this.#innermost;
+    if (innermost !== this.#root) {
+      for (
+        let open = innermost;
+        open.parent && !open.contains(running.section);
+        open = open.parent
+      ) {
+        // A section that foreign code resumes has awaited it, and so expects its writes.
+        open.hasConflict &&= !open.contains(section);
+      }
+      // What a section wakes waits for its end, unless foreign code has had to join it anyway.
+      const isWokenBy = (waker: Section | undefined) =>
+        waker?.contains(running.section) === true && !waker.contains(section);
+      return (
+        !isWokenBy(innermost.findTransaction()) &&
+        (origin === innermost.origin || !isWokenBy(innermost))
+      );
     }
     // A commit is recorded under one principal.
     const { principalName } = origin;
@@ -177,6 +190,22 @@ export class InputGate {
       }
     }
     this.recordForeignAccess();
+  }
+
+  /** Aborts the owner if the running code's write may overwrite one that it has not seen. */
+  recordWrite(): void {
+    for (let open = this.#innermost; open.parent; open = open.parent) {
+      if (!open.contains(getCurrentSection())) {
+        open.hasConflict ||= open.hasOwnAccess && !open.contains(this.#running?.section);
+      } else if (open.hasConflict) {
+        const error = new Error(
+          'code that transaction() or blockConcurrencyWhile() had woken has written while that ' +
+            'awaited other I/O; wake such code after its end',
+        );
+        this.owner.abort(error);
+        throw error;
+      }
+    }
   }
 
   /** Marks the open sections that the running code is not a part of. */
@@ -361,8 +390,8 @@ export class InputGate {
 
   /**
    * A section may be awaiting code that it has woken, or earlier work of its own event. Such code
-   * would join it, so it first gets a grace period to end by itself: a transaction with a timer or
-   * I/O before woken code, and a section that has used storage before earlier work.
+   * would join it, so it first gets a grace period to end by itself: a section that has used storage,
+   * and before woken code also a transaction with a timer or I/O.
    */
   #findAwaitedTask(): [queue: Task[], index: number] | undefined {
     const section = this.#innermost;
@@ -370,17 +399,17 @@ export class InputGate {
       return undefined;
     }
     const awaitsIo = section.pendingIoCount > 0 && section.findTransaction() !== undefined;
-    for (let open = section.parent; open !== undefined; open = open.parent) {
+    for (let child = section, open = child.parent; open; child = open, open = open.parent) {
       for (const queue of [open.priorityTasks, open.tasks]) {
         const isWoken = queue === open.priorityTasks;
         const index = queue.findIndex(
           ({ isContinuation, context }) =>
             isContinuation && (isWoken || context.origin === section.origin),
         );
-        const needsGrace = isWoken ? awaitsIo : section.hasOwnAccess;
-        // Woken code would otherwise write between the transaction's read and its write.
+        const needsGrace = isWoken ? awaitsIo || child.hasOwnAccess : section.hasOwnAccess;
+        // Woken code would otherwise write between a section's read and its write.
         const isHeld = isWoken
-          ? awaitsIo && section.findTransaction()?.hasOwnAccess === true
+          ? section.pendingIoCount > 0 && child.hasOwnAccess
           : awaitsIo || (section.pendingIoCount > 0 && section.hasOwnAccess);
         if (index >= 0 && !isHeld && (!needsGrace || this.#checkGracePeriod(section))) {
           return [queue, index];

@@ -13,6 +13,8 @@ export class Section {
   hasForeignAccess = false;
   /** Whether its own code has used storage or output. */
   hasOwnAccess = false;
+  /** Whether a foreign task has written after its own access, and has not resumed it since. */
+  hasConflict = false;
   /** Starts when code that it may be awaiting is held back. */
   gracePeriod: 'none' | 'running' | 'over' = 'none';
   /** For a handler: whether it has returned or thrown, so that its other work is background work. */

@@ -194,6 +194,35 @@ export const requests: Record<string, Command | undefined> = {
         ? scheduler.wait(1)
         : new Promise<void>((wake) => waiters.push(wake));
     }),
+  async pollAndIncrement({ ctx: { storage }, waiters }) {
+    await new Promise<void>((resolve) => waiters.push(resolve));
+    await storage.put('count', ((await storage.get<number>('count')) ?? 0) + 1);
+    waiters.splice(0).forEach((wake) => wake());
+  },
+  /** The argument is `KIND,PAUSE`. */
+  wakeAndIncrement({ ctx, waiters }, argument) {
+    const { storage } = ctx;
+    const [kind, pauseName = ''] = argument.split(',');
+    const pauses: Record<string, (() => Promise<unknown>) | undefined> = {
+      timer: () => scheduler.wait(400),
+      nested: () => storage.transaction(() => scheduler.wait(400)),
+      immediate: () => timers.setImmediate(),
+      async untracked() {
+        waiters.push(() => undefined);
+        while (waiters.length > 0) {
+          await timers.setTimeout(10);
+        }
+      },
+      poll: () => new Promise<void>((wake) => waiters.push(wake)),
+    };
+    const increment = async () => {
+      const count = (await storage.get<number>('count')) ?? 0;
+      waiters.splice(0).forEach((wake) => wake());
+      await pauses[pauseName]?.();
+      await storage.put('count', count + (pauseName === 'poll' ? 2 : 1));
+    };
+    return kind === 'block' ? ctx.blockConcurrencyWhile(increment) : storage.transaction(increment);
+  },
   async incrementWithDigest({ ctx: { storage } }) {
     const count = (await storage.get<number>('count')) ?? 0;
     await crypto.subtle.digest('SHA-256', new Uint8Array(1 << 20));
