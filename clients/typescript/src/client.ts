@@ -267,20 +267,21 @@ export class TenureClient extends Emitter<ClientEvents> {
     return [...loadedWrites, ...suspended.flatMap((writes) => this.#resumeWrites(writes))];
   }
 
-  /** Skips the queues that the store has supplied too. */
+  /** The store may have supplied a queue too, without the writes that it had not saved. */
   #resumeWrites({ queues, position }: SuspendedWrites): AdoptedWrite[] {
-    const storedIds = this.#store ? this.#writes.queues.map(({ clientId }) => clientId) : [];
+    const storedQueues = this.#store ? this.#writes.queues : [];
     const uncheckedPosition = this.#mergePosition({ position });
-    return queues
-      .filter(({ clientId }) => !storedIds.includes(clientId))
-      .flatMap((state) =>
-        this.#writes.adopt({
-          ...state,
-          principal: this.#principalGuard.resolveSuspendedPrincipal(state),
-          position: state.position ?? uncheckedPosition,
-          isShared: true,
-        }),
-      );
+    return queues.flatMap((state) => {
+      const stored = storedQueues.find(({ clientId }) => clientId === state.clientId);
+      return stored !== undefined
+        ? this.#writes.extendQueue(stored, state)
+        : this.#writes.adopt({
+            ...state,
+            principal: this.#principalGuard.resolveSuspendedPrincipal(state),
+            position: state.position ?? uncheckedPosition,
+            isShared: true,
+          });
+    });
   }
 
   #adoptQueues(

@@ -88,6 +88,8 @@ export class StoredQueues {
   readonly #reservedLockNames = new Set<string>();
   /** The pending queues that are stored and not here. */
   readonly #foreignIds = new Set<string>();
+  /** Those of the last read, which may have a queue of the `resume` option. */
+  #foreignHeaders: readonly QueueHeader[] = [];
   /** The queues that this page has released. They precede its clients, whichever tab resumes them. */
   readonly #releasedIds = new Set<string>();
   /** Orders the queues that are created within one millisecond. */
@@ -525,6 +527,7 @@ export class StoredQueues {
     const allHeaders = await readQueueHeaders(tables, this.#partition);
     const localIds = [...this.#copies.values(), ...this.#discarded].map(({ clientId }) => clientId);
     const headers = allHeaders.filter(({ clientId }) => !localIds.includes(clientId));
+    this.#foreignHeaders = headers;
     this.#foreignIds.clear();
     for (const { clientId } of headers.filter(({ holdCause }) => !holdCause)) {
       this.#foreignIds.add(clientId);
@@ -559,15 +562,20 @@ export class StoredQueues {
           this.#lastCreatedAtMillis =
             Math.max(Date.now() - 1, this.#lastCreatedAtMillis, ...times) + 1;
           const { configuredPrincipal } = client;
+          // This copy replaces another tab's header, and must remain that of an ended client.
+          const stored = this.#foreignHeaders.find(({ clientId }) => clientId === queue.clientId);
           const origin = {
-            lockName,
-            predecessorIds,
+            lockName: stored ? createLockName() : lockName,
+            predecessorIds: stored ? (stored.predecessorIds ?? []) : predecessorIds,
             configuredPrincipal,
-            createdAtMillis: this.#lastCreatedAtMillis,
+            createdAtMillis: stored?.createdAtMillis ?? this.#lastCreatedAtMillis,
           };
           const copy = new QueueCopy<QueueClient>(this.#partition, origin, queue);
           copy.sender = client;
           this.#copies.set(queue.clientId, copy);
+          if (stored) {
+            void this.#updateLocks();
+          }
         }
       }
     }

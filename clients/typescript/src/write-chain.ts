@@ -12,7 +12,7 @@ import {
  * All unanswered writes of a client: the adopted queues, then its own, and those that are held.
  *
  * Invariant: a write leaves only with the object's answer, or by the application's decision. No
- * write is added to an adopted queue. Any number of clients can therefore resume the same state,
+ * new write is added to an adopted queue. Any number of clients can therefore resume the same state,
  * and a client id and number still name one write.
  */
 export class WriteChain {
@@ -88,6 +88,22 @@ export class WriteChain {
       this.#batchNumbers.set(queue, this.#lastBatchNumber);
     }
     return writes;
+  }
+
+  /**
+   * Adds what `queue` lacks of `state`, which is a suspended copy of it, and returns the pending
+   * ones of those writes. If one copy is held, so is the result. Precedes the first socket.
+   */
+  extendQueue(queue: WriteQueue, state: QueueState): AdoptedWrite[] {
+    const holdCause = queue.getProgress().holdCause ?? state.holdCause;
+    const writes = queue.addMissingWrites(state);
+    if (holdCause === undefined) {
+      return writes;
+    }
+    if (writes.length > 0) {
+      this.holdQueues([queue], new TenureError(holdCause.code, 'unknown', holdCause.message));
+    }
+    return [];
   }
 
   /** Makes the queues that are adopted from now on independent of all others. */

@@ -142,12 +142,7 @@ export class WriteQueue {
     queue.generation = state.generation;
     queue.#decisionCount = state.decisionCount ?? 0;
     queue.#sharedAfter = state.isShared === true ? state.confirmedThrough : undefined;
-    const writes = state.writes.map(({ payload, firstSentAtMillis }) => {
-      const answer = queue.add(payload, firstSentAtMillis);
-      // The application has not made this call, and learns of a failure through the held writes.
-      answer.catch(() => undefined);
-      return { payload, answer };
-    });
+    const writes = queue.#adoptWrites(state.writes);
     if (state.holdCause !== undefined) {
       queue.hold(new TenureError(state.holdCause.code, 'unknown', state.holdCause.message));
     }
@@ -186,6 +181,29 @@ export class WriteQueue {
     return new Promise((resolve, reject) =>
       this.#appendWrite({ payload, resolve, reject, firstSentAtMillis }),
     );
+  }
+
+  /** Adds the writes that only `state`, a shared copy of this queue, has. No socket has carried any. */
+  addMissingWrites(state: QueueState): AdoptedWrite[] {
+    const { confirmedThrough, lastNumber } = this.getProgress();
+    const isHeld = (this.#holdCause ?? state.holdCause) !== undefined;
+    const listWritesAfter = (number: number) =>
+      state.writes.slice(Math.max(0, number - state.confirmedThrough));
+    // A decision renumbers the held writes of one copy.
+    const missing = isHeld
+      ? excludePayloads(listWritesAfter(confirmedThrough), this.listPayloads())
+      : listWritesAfter(lastNumber);
+    if (missing.length > 0) {
+      if (state.confirmedThrough > lastNumber && !isHeld) {
+        const message = 'the suspended client has received the answer';
+        this.abandonAll(new TenureError('outcome_unknown', 'unknown', message));
+        this.#writes.clear();
+        this.#queuedBytes = 0;
+        this.#confirmedThrough = this.#writtenThrough = this.#sentThrough = state.confirmedThrough;
+      }
+      this.#sharedAfter = this.#confirmedThrough;
+    }
+    return this.#adoptWrites(missing);
   }
 
   /** Returns the payloads above `afterNumber`, in order. */
@@ -376,6 +394,15 @@ export class WriteQueue {
     remaining.forEach((write) => this.#appendWrite(write));
   }
 
+  #adoptWrites(writes: QueueState['writes']): AdoptedWrite[] {
+    return writes.map(({ payload, firstSentAtMillis }) => {
+      const answer = this.add(payload, firstSentAtMillis);
+      // The application has not made this call, and learns of a failure through the held writes.
+      answer.catch(() => undefined);
+      return { payload, answer };
+    });
+  }
+
   #appendWrite(write: PendingWrite): void {
     const number = this.#confirmedThrough + this.size + 1;
     this.#writes.set(number, write);
@@ -389,6 +416,23 @@ export class WriteQueue {
     write.firstSentAtMillis ??= nowMillis;
     this.#sentThrough = Math.max(this.#sentThrough, number);
   }
+}
+
+/** Each of `payloads`, which it consumes, excludes one write. */
+function excludePayloads(
+  writes: QueueState['writes'],
+  payloads: Uint8Array[],
+): QueueState['writes'] {
+  return writes.filter(({ payload }) => {
+    const index = payloads.findIndex(
+      (other) =>
+        other.length === payload.length && other.every((byte, offset) => byte === payload[offset]),
+    );
+    if (index >= 0) {
+      payloads.splice(index, 1);
+    }
+    return index < 0;
+  });
 }
 
 /** Returns 128 random bits. `crypto.randomUUID` is missing on pages served without TLS. */

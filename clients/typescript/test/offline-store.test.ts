@@ -2132,3 +2132,92 @@ test('stores the writes of the resume option, and sends them once if it is repea
   expect(await browser.waitFor(Promise.all(client.resumedWrites))).toHaveLength(1);
   expect(listAppliedPayloads()).toEqual(['a/suspended=1']);
 });
+
+/** Returns the string of a tab that has saved the write `a/saved=1`, and nothing after `prepare`. */
+async function suspendWithFailingStore(prepare: (tab: Tab) => unknown): Promise<string> {
+  const tab = await openSyncedTab();
+  browser.network.blockSockets('upload');
+  await sendAndFlush(tab, 'a/saved=1');
+  const restoreItems = browser.storage.snapshotLocalStorage();
+  browser.storage.fault = 'unavailable';
+  await prepare(tab);
+  browser.network.setOnline(false);
+  await sendAndFlush(tab, 'a/unsaved=1', 'a/unsaved=2');
+  const resume = tab.client.suspend();
+  tab.crash();
+  browser.storage.clearLocalStorage();
+  restoreItems();
+  browser.storage.fault = 'none';
+  return resume;
+}
+
+test.each([
+  ['is a prefix', []],
+  ['has only answered writes', ['a/answered=1']],
+])('stores and sends all writes of a string whose stored copy %s', async (_, answered) => {
+  const resume = await suspendWithFailingStore(async ({ client }) => {
+    for (const payload of answered) {
+      browser.network.setOnline(false);
+      browser.network.setOnline(true);
+      await browser.waitFor(client.send(payload));
+    }
+  });
+  const tab = await openClient(browser.openPage(), { resume });
+  await browser.waitFor(tab.store.flush());
+  tab.crash();
+
+  browser.network.setOnline(true);
+  await browser.waitFor((await browser.openTab()).client.send('a/last=1'));
+
+  expect(tab.client.resumedWrites).toHaveLength(3);
+  expect(listAppliedPayloads()).toEqual([
+    'a/first=1',
+    'a/saved=1',
+    ...answered,
+    'a/unsaved=1',
+    'a/unsaved=2',
+    'a/last=1',
+  ]);
+});
+
+test('holds all held writes of a string whose stored copy is shorter, once', async () => {
+  const author = await openSyncedTab();
+  browser.network.setOnline(false);
+  await sendAndFlush(author, 'a/saved=1');
+  browser.storage.fault = 'unavailable';
+  await sendAndFlush(author, 'a/unsaved=1');
+  browser.object.restart(1);
+  browser.network.setOnline(true);
+  await browser.waitUntil(() => author.client.listHeldWrites().length === 2);
+  const resume = author.client.suspend();
+  author.crash();
+  browser.storage.fault = 'none';
+
+  for (let round = 0; round < 2; round++) {
+    const tab = await openClient(browser.openPage(), { resume });
+    await browser.waitFor(tab.store.flush());
+
+    const payloads = tab.client.listHeldWrites().map(({ payload }) => decodeText(payload));
+    expect(payloads).toEqual(['a/saved=1', 'a/unsaved=1']);
+    expect(await listUnsentObjects()).toMatchObject([{ writeCount: 2 }]);
+    tab.crash();
+  }
+});
+
+test("follows an ended client's write that two tabs have resumed, one from its string", async () => {
+  const author = await openSyncedTab();
+  browser.network.setOnline(false);
+  await sendAndFlush(author, 'a/title=old');
+  const resume = author.client.suspend();
+  await browser.waitFor(author.store.flush());
+  author.crash();
+  const token = () => new Promise<string>(() => undefined);
+  await openClient(browser.openPage(), { token });
+  const resumer = await openClient(browser.openPage(), { token, resume });
+  await browser.waitFor(resumer.store.flush());
+  browser.network.setOnline(true);
+
+  await browser.waitFor((await browser.openTab()).client.send('a/title=new'));
+
+  expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/title=old', 'a/title=new']);
+});
