@@ -20,4 +20,5 @@
 - **Why it is a known issue again.** A review by a model that wrote none of this confirmed the counting argument, and found no hole in the fix: the expiry clock advances by at most an hour for each record, so a clock jump expires nothing early.
   It rejected the classification. The case needs no fault. The evidence exists, in the key's own record, for as long as the history is retained. And the alternatives were overstated: only keys without a time
   would have to be refused, and behind a filter only its false positives would read the bucket, whose refusal in an outage the promises allow. Forgetting is the cheapest choice, and stays, but it is a wrong answer.
+- **Why it stays open.** The manual promises that an outage does not affect a resident object, and a bounded filter ends up sending most new keys to the bucket. [The proof](../decisions/expired-idempotency-keys.md#why-no-number-suffices) covers that design too.
 - **Tests.** `IdempotencyTimeTest`, and an expected failure in `ExpiredRequestsTest` for what remains.
