@@ -42,14 +42,14 @@ final class BacklogPacer {
   record Upload(long durationNanos, boolean wasRepeated, long appendedBytes) {}
 
   void recordUpload(Upload upload, long baseLatencyNanos, long unuploadedBytes) {
-    if (upload.wasRepeated() && upload.durationNanos() > INTERRUPTION_NANOS) {
-      limitBytes = minBytes;
-    } else if (hasBacklog) {
+    if (hasBacklog) {
       double targetNanos = 2 * baseLatencyNanos + TARGET_DELAY_NANOS;
       double factor = Math.clamp(targetNanos / Math.max(1, upload.durationNanos()), 0.5, 2);
       // However slow the store is, the backlog must shrink.
       long pacedBytes = Math.max((long) (limitBytes * factor), 2 * upload.appendedBytes());
       limitBytes = Math.clamp(pacedBytes, minBytes, maxBytes);
+    } else if (upload.wasRepeated() && upload.durationNanos() > INTERRUPTION_NANOS) {
+      limitBytes = minBytes;
     } else {
       return;
     }
