@@ -1,6 +1,8 @@
 package dev.tenure.node.admin;
 
 import dev.tenure.node.s3.S3Bucket;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,12 @@ import org.jspecify.annotations.Nullable;
 public final class BucketHealth {
 
   private static final int MIN_CONSECUTIVE_FAILURE_COUNT = 3;
+
+  /**
+   * A deletion that matters is repeated far more often. A probe's is not, and an idle node may send
+   * no other for long.
+   */
+  private static final long DELETION_REPORT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /** Each failure is a description of the latest one, or null while such requests succeed. */
   public record Status(
@@ -40,6 +48,13 @@ public final class BucketHealth {
   private final FailureRun reads = new FailureRun();
   private final FailureRun writes = new FailureRun();
   private final FailureRun deletions = new FailureRun();
+  private final LongSupplier clock;
+  private volatile long lastDeletionNanos;
+
+  /** {@code clock} returns the monotonic time in nanoseconds. */
+  BucketHealth(LongSupplier clock) {
+    this.clock = clock;
+  }
 
   void recordSample(S3Bucket.Sample sample) {
     switch (sample.operation()) {
@@ -51,13 +66,20 @@ public final class BucketHealth {
         }
         writes.recordSample(sample);
       }
-      case "delete" -> deletions.recordSample(sample);
+      case "delete" -> {
+        lastDeletionNanos = clock.getAsLong();
+        deletions.recordSample(sample);
+      }
       default -> {}
     }
   }
 
   public Status getStatus(String url) {
+    boolean isDeleting = clock.getAsLong() - lastDeletionNanos < DELETION_REPORT_NANOS;
     return new Status(
-        url, reads.describeFailure(), writes.describeFailure(), deletions.describeFailure());
+        url,
+        reads.describeFailure(),
+        writes.describeFailure(),
+        isDeleting ? deletions.describeFailure() : null);
   }
 }

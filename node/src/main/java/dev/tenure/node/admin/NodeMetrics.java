@@ -86,7 +86,7 @@ public final class NodeMetrics implements EventRecorder {
               addLatency("loop.input", "The same for reads, commits and timers"),
           PhaseTimer.Phase.HANDLERS, addLatency("loop.handlers", "The same for handlers"),
           PhaseTimer.Phase.OUTPUT, addLatency("loop.output", "The same for socket writes"));
-  private final BucketHealth bucketHealth = new BucketHealth();
+  private final BucketHealth bucketHealth = new BucketHealth(System::nanoTime);
   private final StatusGauges statusGauges = new StatusGauges(registry);
   private final TypeMetrics typeMetrics = new TypeMetrics();
   private final @Nullable NodeTracer tracer;

@@ -3,10 +3,25 @@ package dev.tenure.node.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.node.s3.S3Bucket;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class BucketHealthTest {
-  private final BucketHealth health = new BucketHealth();
+  private long nowNanos;
+  private final BucketHealth health = new BucketHealth(() -> nowNanos);
+
+  @Test
+  void endsTheFailureOfDeletionsThatAreNotRepeated() {
+    recordSamples("delete", 503, 3);
+    nowNanos += TimeUnit.SECONDS.toNanos(29);
+    assertThat(health.getStatus("s3://b/p").deleteFailure()).isNotNull();
+
+    nowNanos += TimeUnit.SECONDS.toNanos(1);
+
+    assertThat(health.getStatus("s3://b/p").deleteFailure()).isNull();
+    recordSamples("delete", 503, 1);
+    assertThat(health.getStatus("s3://b/p").deleteFailure()).isNotNull();
+  }
 
   @Test
   void endsTheFailureOfDeletionsWithAnOutageOfWrites() {

@@ -17,7 +17,7 @@ class MissingBucketTest {
   @ParameterizedTest
   @CsvSource({"NoSuchKey, false", "NoSuchBucket, true"})
   void judgesA404ByItsErrorCode(String errorCode, boolean isBucketMissing) throws IOException {
-    var health = new BucketHealth();
+    var health = new BucketHealth(() -> 0);
     byte[] body =
         "<Error><Code>%s</Code></Error>".formatted(errorCode).getBytes(StandardCharsets.UTF_8);
     HttpHandler handler =
