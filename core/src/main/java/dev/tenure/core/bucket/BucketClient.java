@@ -111,6 +111,7 @@ public final class BucketClient {
   private MeasuredBucket bucket;
   private long retryCount;
   private boolean hasRetriedSinceSuccess;
+  private boolean isCancelled;
   private @Nullable Failure lastFailure;
 
   /**
@@ -210,6 +211,12 @@ public final class BucketClient {
 
     public BucketClient getClient() {
       return client;
+    }
+
+    /** Starts no further attempt. One that is in flight may still run its callback. */
+    public void cancel() {
+      client.isCancelled = true;
+      List.copyOf(client.waitingOperations).forEach(Operation::cancel);
     }
 
     /** Applies to the waiting requests too, which then follow the others of {@code priority}. */
@@ -460,8 +467,9 @@ public final class BucketClient {
     }
 
     void submitAttempt() {
-      if (waitingTicket == null) {
+      if (waitingTicket == null && !isCancelled) {
         waitingTicket = new AttemptRun().ticket;
+        waitingTicket.isRepeat = failureCount > 0;
         waitingOperations.add(this);
         limiter.submit(waitingTicket);
       }

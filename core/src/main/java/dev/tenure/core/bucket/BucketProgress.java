@@ -1,5 +1,6 @@
 package dev.tenure.core.bucket;
 
+import dev.tenure.core.port.Bucket.Failure;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,14 @@ public final class BucketProgress {
   /** One operation does not fail this often between a node's periodic requests. */
   private static final int MAX_KEY_FAILURE_COUNT = 64;
 
+  /** Below a store's timeout, so an attempt that fails sooner has not waited in a queue. */
+  private static final long PROMPT_FAILURE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private volatile boolean isOutage;
+
+  /** Whether a failure since the last success was one that a busy store causes too. */
+  private volatile boolean mayBeOverloaded;
+
   private volatile long lastSuccessNanos;
 
   /** The key of the first failure since the last success. */
@@ -32,6 +40,11 @@ public final class BucketProgress {
 
   public boolean isOutage() {
     return isOutage;
+  }
+
+  /** Whether the outage consists only of errors and failed connections, and so is no overload. */
+  public boolean isErrorOutage() {
+    return isOutage && !mayBeOverloaded;
   }
 
   /** Returns the monotonic time of the last success, or that of this instance's creation. */
@@ -53,11 +66,15 @@ public final class BucketProgress {
     failureCount = 0;
     isFailureGeneral = false;
     isOutage = false;
+    mayBeOverloaded = false;
   }
 
   /** One key that fails is no outage, unless {@code isConclusive}, as the own lease is. */
   synchronized void recordFailure(
-      String key, boolean isConclusive, long startNanos, long nowNanos) {
+      String key, Failure failure, boolean isConclusive, long startNanos, long nowNanos) {
+    if (failure.isSlowDown() || nowNanos - startNanos >= PROMPT_FAILURE_NANOS) {
+      mayBeOverloaded = true;
+    }
     if (failedKey == null) {
       failedKey = key;
       failingSinceNanos = startNanos - lastSuccessNanos > 0 ? startNanos : lastSuccessNanos;

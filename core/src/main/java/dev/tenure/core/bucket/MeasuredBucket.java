@@ -56,10 +56,11 @@ record MeasuredBucket(Bucket target, RequestLimiter limiter, RequestQueue queue)
       String key, boolean isWrite, int uploadBytes, Consumer<T> callback) {
     long startNanos = queue.loop.getMonotonicNanos();
     return result -> {
-      if (result instanceof Failure) {
+      if (result instanceof Failure failure) {
         limiter
             .getProgress(isWrite)
-            .recordFailure(key, queue.ignoresOutage, startNanos, queue.loop.getMonotonicNanos());
+            .recordFailure(
+                key, failure, queue.ignoresOutage, startNanos, queue.loop.getMonotonicNanos());
       } else {
         limiter.recordSuccess(queue, isWrite);
         // A listing's latency depends on its keys, and a store may reject a write before its body.

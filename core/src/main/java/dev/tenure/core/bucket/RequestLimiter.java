@@ -130,7 +130,12 @@ public final class RequestLimiter {
     synchronized (this) {
       ticket.number = nextNumber++;
       ticket.isSmall = getBodyCost(ticket.byteCount) <= 1;
-      ticket.queue.getTickets(ticket).add(ticket);
+      if (!ticket.isWrite && !ticket.isRepeat && readProgress.isOutage()) {
+        // The outage may concern only the keys whose reads are being repeated.
+        ticket.queue.getTickets(ticket).addFirst(ticket);
+      } else {
+        ticket.queue.getTickets(ticket).addLast(ticket);
+      }
       waitingQueues.add(ticket.queue);
       foregroundWaitingCount += isForeground(ticket) ? 1 : 0;
       isStarted = startTickets(ticket.queue.loop, ticket);

@@ -23,6 +23,9 @@ final class RequestQueue {
     long number;
     boolean isSmall;
 
+    /** Whether an earlier attempt of its operation has failed. */
+    boolean isRepeat;
+
     /** {@code byteCount} is the size of the body, or an estimate for a read. */
     Ticket(RequestQueue queue, boolean isWrite, long byteCount, Runnable onStart) {
       this.queue = queue;

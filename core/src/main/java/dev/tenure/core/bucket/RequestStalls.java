@@ -100,7 +100,7 @@ public final class RequestStalls {
       if (result instanceof Bucket.Failure failure) {
         // A store that throttles has got the request, so its size was no obstacle. Another 503
         // can be a proxy's.
-        boolean isThrottled = failure.status() == 429 || failure.reason().startsWith("SlowDown");
+        boolean isThrottled = failure.isSlowDown();
         recordDelay(loop, method, key, isThrottled ? 0 : stalledBytes, isLarge);
         if (isLarge
             && !isThrottled

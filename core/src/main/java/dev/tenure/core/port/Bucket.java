@@ -95,6 +95,11 @@ public interface Bucket {
       return status == 503 || status == 429;
     }
 
+    /** Whether the store names the request rate as the cause. Another 503 may be an outage. */
+    public boolean isSlowDown() {
+      return status == 429 || reason.startsWith("SlowDown");
+    }
+
     /** Whether the store has answered that the bucket does not exist. */
     public boolean isBucketMissing() {
       return status == 404 && reason.startsWith("NoSuchBucket");

@@ -7,6 +7,7 @@ import dev.tenure.client.protocol.SessionListener;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.simulation.fleet.SimulatedClient;
 import dev.tenure.simulation.fleet.SimulatedNode;
@@ -15,11 +16,15 @@ import dev.tenure.simulation.port.FrameFaults;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The bucket requests that it takes to find or activate an object. */
 class LookupCostTest {
@@ -189,11 +194,11 @@ class LookupCostTest {
   }
 
   @Test
-  void refusesNoLookupWhileWritesFailForUnderThreeSeconds() {
+  void refusesNoLookupWhileAllRequestsAreThrottledForUnderThreeSeconds() {
     var notes = new NoteFleet(1);
     BucketFaults faults = notes.fleet.getNodes().getFirst().getBucketFaults();
     notes.put(NoteFleet.getId(0), "a", "1");
-    faults.outage = BucketFaults.Outage.WRITES;
+    faults.slowDownRate = 1;
     List<SimulatedClient> clients =
         IntStream.rangeClosed(1, 20)
             .mapToObj(index -> connect(notes, NoteFleet.getId(index), _ -> true))
@@ -204,6 +209,51 @@ class LookupCostTest {
     waitUntilAttached(notes, clients);
 
     assertThat(notes.getEventCount("activation_refused_in_outage")).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ERROR", "RESET", "WRITES"})
+  void refusesALookupEarlyInAnOutageOfErrors(BucketFaults.Outage outage) {
+    var notes = new NoteFleet(3);
+    notes.fleet.getNodes().forEach(node -> node.getBucketFaults().outage = outage);
+    var results = new ArrayList<InvocationResult.Final>();
+    IntStream.range(0, 30)
+        .forEach(
+            index -> notes.submit(NoteFleet.getId(index), "PUT", "a", "1", null, results::add));
+
+    notes.fleet.runFor(Duration.ofSeconds(2));
+
+    assertThat(results).hasSize(30);
+    assertThat(notes.getEventCount("activation_refused_in_outage")).isGreaterThanOrEqualTo(30);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void opensObjectsBesideManyWhoseHeadsFail(boolean areSocketsOpen) {
+    var notes = new NoteFleet(1);
+    String prefix = HistoryKeys.HEAD_PREFIX + "0";
+    Predicate<ObjectId> isFailing =
+        id -> HistoryKeys.getHeadKey(ObjectKey.of(id)).startsWith(prefix);
+    List<ObjectId> ids = IntStream.range(0, 4000).mapToObj(NoteFleet::getId).toList();
+    notes.fleet.getNodes().getFirst().getBucketFaults().unavailablePrefix = prefix;
+    for (ObjectId id : ids.stream().filter(isFailing).limit(OBJECT_COUNT).toList()) {
+      if (areSocketsOpen) {
+        connect(notes, id, _ -> true);
+      } else {
+        notes.submit(id, "GET", "a", "", null, _ -> {});
+      }
+      notes.fleet.runFor(Duration.ofMillis(50));
+    }
+    notes.fleet.runFor(Duration.ofSeconds(40));
+
+    for (ObjectId id : ids.stream().filter(isFailing.negate()).limit(10).toList()) {
+      SimulatedClient client = connect(notes, id, _ -> true);
+      notes.fleet.runFor(Duration.ofSeconds(2));
+      assertThat(client.getSession().isAttached()).as("whether %s is open", id).isTrue();
+    }
+    if (!areSocketsOpen) {
+      assertThat(notes.getEventCount("activation_abandoned")).isEqualTo(OBJECT_COUNT);
+    }
   }
 
   /** Each object runs on the node of its socket, which has seen its write. */

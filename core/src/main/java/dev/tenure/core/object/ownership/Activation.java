@@ -140,6 +140,7 @@ public final class Activation<R extends ResidentObject> {
   private boolean isClaiming;
   private boolean isSearching = true;
   private boolean isCancelled;
+  private boolean isReadingFirstHead;
 
   Activation(
       Ownership<R> ownership,
@@ -190,6 +191,18 @@ public final class Activation<R extends ResidentObject> {
     return isCancelled;
   }
 
+  /** Whether it has left the queue, and has no answer from the bucket yet. */
+  boolean isReadingFirstHead() {
+    return isReadingFirstHead;
+  }
+
+  /** Ends an activation that {@link #isReadingFirstHead}, or that has not started to. */
+  void abandon() {
+    isCancelled = true;
+    host.recordEvent("activation_abandoned");
+    callback.accept(Locator.createFailure(ErrorCode.UNAVAILABLE, "no request waits for " + id));
+  }
+
   void forbidInheritance() {
     searchStartNanos = null;
   }
@@ -197,10 +210,10 @@ public final class Activation<R extends ResidentObject> {
   /** Clients that have left the queue retry on other nodes, each of which would read the head. */
   private void searchHeadIfNeeded() {
     if (placer.hasWaiters() || placer.isAdopted()) {
+      isReadingFirstHead = true;
       searchHead();
     } else {
-      host.recordEvent("activation_abandoned");
-      callback.accept(Locator.createFailure(ErrorCode.UNAVAILABLE, "no request waits for " + id));
+      abandon();
     }
   }
 
@@ -214,7 +227,11 @@ public final class Activation<R extends ResidentObject> {
     searchStartNanos = host.scheduler().getMonotonicNanos();
     new HeadSearch(
             ownership, store, id, key, () -> isCancelled || ownership.isEnded(), this::handleSearch)
-        .start(ticket::leaveLane);
+        .start(
+            () -> {
+              isReadingFirstHead = false;
+              ticket.leaveLane();
+            });
   }
 
   /** Only a search can be refused, because a later step may have a load or a claim in progress. */

@@ -59,6 +59,9 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
   /** Far above the round trip in which a request that has timed out joins its lookup again. */
   private static final long REJOIN_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** An outage holds the attempts back sooner, so only keys that fail alone have this many. */
+  private static final int BACKGROUND_RETRY_COUNT = 16;
+
   /** Prefetched states that outlast their timeout may hold this share of the memory limit. */
   private static final int RETAINED_PREFETCH_DIVISOR = 32;
 
@@ -277,6 +280,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
     /** Until then a request whose wait has timed out may still return. */
     private long rejoinDeadlineNanos = startNanos;
 
+    private long lastArrivalNanos = startNanos;
     private LoadMemory memory;
     private @Nullable Activation<R> activation;
     private Cancellable searchTimer = Cancellable.NONE;
@@ -296,6 +300,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
         hints = waiterHints;
       }
       hasNewSocket |= waiterHints.isNewSocket();
+      lastArrivalNanos = host.scheduler().getMonotonicNanos();
       waiter.lookup = this;
       waiter.isLate = activation != null;
       waiters.add(waiter);
@@ -385,7 +390,28 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
                     if (progress.needsSearch(ticket)) {
                       answerWithoutBucket();
                     }
+                    checkFailingHeadRead();
                   });
+    }
+
+    /** The reads of a few keys that fail must not exclude those of all other objects. */
+    private void checkFailingHeadRead() {
+      long retryCount = requests.getClient().getRetryCount();
+      if (activation == null || !activation.isReadingFirstHead()) {
+        requests.setPriority(isUrgent ? Priority.URGENT : Priority.FOREGROUND);
+        return;
+      } else if (retryCount == 0 || ticket.getReadDelayNanos() < OUTAGE_DELAY_NANOS) {
+        return;
+      } else if (retryCount >= BACKGROUND_RETRY_COUNT) {
+        requests.setPriority(Priority.BACKGROUND);
+      }
+      ticket.leaveLane();
+      // A refused client returns, and a new lookup would take a slot again.
+      long idleNanos = host.scheduler().getMonotonicNanos() - lastArrivalNanos;
+      if (!hasWaiters() && !isAdopted && idleNanos >= host.config().locateTimeout().toNanos()) {
+        requests.cancel();
+        activation.abandon();
+      }
     }
 
     /** The activation or the release continues after its waiters have an answer. */

@@ -4,6 +4,7 @@ import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.BucketProgress;
 import dev.tenure.core.port.Scheduler;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Decides when lookups stop relying on the bucket. A refusal makes clients reconnect, and a search
@@ -24,9 +25,17 @@ record LookupProgress(Scheduler scheduler, BucketClient bucket, ActivationQueue 
    */
   private static final long OUTAGE_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(4);
 
+  /** The same for an outage that cannot be an overload. */
+  private static final long ERROR_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** Whether a lookup that waits for the bucket is refused. */
   boolean isInOutage() {
-    return isInOutage(bucket.getReadProgress()) || isInOutage(bucket.getWriteProgress());
+    return Stream.of(bucket.getReadProgress(), bucket.getWriteProgress())
+        .anyMatch(
+            progress ->
+                isInLongOutage(progress)
+                    || (progress.isErrorOutage()
+                        && getSilenceNanos(progress) >= ERROR_SILENCE_NANOS));
   }
 
   /**
@@ -34,8 +43,8 @@ record LookupProgress(Scheduler scheduler, BucketClient bucket, ActivationQueue 
    * of running objects. No regular read ends an outage of reads, so a few lookups still try.
    */
   boolean isBucketUnusable() {
-    return isInOutage(bucket.getWriteProgress())
-        || (isInOutage(bucket.getReadProgress()) && queue.hasWaitingHeadReads());
+    return isInLongOutage(bucket.getWriteProgress())
+        || (isInLongOutage(bucket.getReadProgress()) && queue.hasWaitingHeadReads());
   }
 
   /** Whether the lookup of {@code ticket} asks the peers for its object's owner. */
@@ -50,7 +59,7 @@ record LookupProgress(Scheduler scheduler, BucketClient bucket, ActivationQueue 
         : stalledNanos >= SEARCH_DELAY_NANOS || delayNanos >= BUSY_SEARCH_DELAY_NANOS;
   }
 
-  private boolean isInOutage(BucketProgress progress) {
+  private boolean isInLongOutage(BucketProgress progress) {
     return progress.isOutage() && getSilenceNanos(progress) >= OUTAGE_SILENCE_NANOS;
   }
 
