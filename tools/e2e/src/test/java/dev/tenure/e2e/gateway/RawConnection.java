@@ -122,6 +122,11 @@ public final class RawConnection implements AutoCloseable {
         UUID.randomUUID().toString(), token, Position.START, 0, 0, List.of());
   }
 
+  /** The caller then has a timeout of its own, and closes this connection. */
+  public void disableReadTimeout() throws IOException {
+    socket.setSoTimeout(0);
+  }
+
   public Reply requestUpgrade(String target, String... headers) throws IOException {
     var lines = new ArrayList<>(List.of(headers));
     lines.addAll(
@@ -197,7 +202,7 @@ public final class RawConnection implements AutoCloseable {
     writeBytes(Arrays.copyOf(header.array(), header.position() + 4));
   }
 
-  public void writeMessage(int firstByte, byte[] payload) throws IOException {
+  public synchronized void writeMessage(int firstByte, byte[] payload) throws IOException {
     writeMessageHeader(firstByte, payload.length);
     writeBytes(payload);
   }

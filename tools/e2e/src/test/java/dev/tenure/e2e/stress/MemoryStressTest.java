@@ -93,7 +93,7 @@ class MemoryStressTest {
     limits.setHeapMib(HEAP_MIB);
     try (var _ = limits;
         var started = LocalCluster.start(options);
-        var client = new StoreClient(started, tls)) {
+        var client = new StoreClient(started, tls, sockets)) {
       cluster = started;
       for (int index = 0; index < LARGE_OBJECT_COUNT + SMALL_OBJECT_COUNT; index++) {
         users.add(

@@ -2,35 +2,30 @@ package dev.tenure.e2e.stress;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tenure.api.Position;
+import dev.tenure.e2e.gateway.RawConnection;
 import dev.tenure.e2e.stress.Store.Command;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
 import dev.tenure.harness.cluster.Polling;
-import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.ClientFrame;
-import dev.tenure.wire.ClientFrameCodec;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.net.http.WebSocket;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
+import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -57,6 +52,7 @@ final class StoreClient implements AutoCloseable {
 
   private final LocalCluster cluster;
   private final HttpClient http;
+  private final SocketFactory sockets;
   private final Map<String, Integer> outcomeCounts = new ConcurrentSkipListMap<>();
 
   /**
@@ -80,8 +76,9 @@ final class StoreClient implements AutoCloseable {
     }
   }
 
-  StoreClient(LocalCluster cluster, SSLContext tls) {
+  StoreClient(LocalCluster cluster, SSLContext tls, SocketFactory sockets) {
     this.cluster = cluster;
+    this.sockets = sockets;
     http =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -117,33 +114,27 @@ final class StoreClient implements AutoCloseable {
    * state.
    */
   Answer useSocket(String name, Command command, List<ClientFrame> frames, Duration readDelay) {
-    var listener = new StoreSocket();
-    var message = new ByteWriter();
-    ClientFrameCodec.writeFrame(
-        message,
-        new ClientFrame.Hello(UUID.randomUUID().toString(), "", Position.START, 0, 0, List.of()));
-    frames.forEach(frame -> ClientFrameCodec.writeFrame(message, frame));
-    URI uri = URI.create(createUri(name, command).toString().replaceFirst("^http", "ws"));
-    CompletableFuture<WebSocket> opened =
-        http.newWebSocketBuilder().subprotocols("tenure.v1").buildAsync(uri, listener);
-    var sent =
-        opened.thenCompose(
-            socket -> socket.sendBinary(ByteBuffer.wrap(message.toByteArray()), true));
-    Polling.sleep(readDelay);
-    Answer answer =
-        sent.thenCompose(listener::readAnswer)
-            .exceptionally(Answer::createDisconnection)
-            .orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS)
-            .exceptionally(_ -> describeTimeout(uri, sent.isDone(), listener))
-            .join();
-    var _ = opened.thenAccept(WebSocket::abort);
+    LocalNode node = drawNode();
+    String target = createPath(name, command);
+    Answer answer;
+    try (RawConnection connection = RawConnection.connect(node, sockets)) {
+      connection.disableReadTimeout();
+      var socket = new StoreSocket(connection);
+      answer =
+          socket
+              .startExchange(target, frames, readDelay)
+              .orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+              .exceptionally(_ -> describeTimeout(node.getUrl().resolve(target), socket))
+              .join();
+    } catch (IOException e) {
+      answer = Answer.createDisconnection(e);
+    }
     return recordOutcome("socket-" + command.operation(), answer);
   }
 
-  private Answer describeTimeout(URI uri, boolean isSent, StoreSocket listener) {
+  private Answer describeTimeout(URI uri, StoreSocket socket) {
     cluster.getNodes().forEach(node -> System.out.println(node.fetchAdminJson("/api/node")));
-    return Answer.createFailure(
-        "no_answer", "%s: isSent=%s, %s".formatted(uri, isSent, listener.describeProgress()));
+    return Answer.createFailure("no_answer", uri + ": " + socket.describeProgress());
   }
 
   static Answer repeatUntilSuccess(String description, Supplier<Answer> attempt) {
@@ -213,7 +204,11 @@ final class StoreClient implements AutoCloseable {
   }
 
   private URI createUri(String name, Command command) {
-    return drawNode().getUrl().resolve("/objects/store/" + name + "/" + command);
+    return drawNode().getUrl().resolve(createPath(name, command));
+  }
+
+  private static String createPath(String name, Command command) {
+    return "/objects/store/" + name + "/" + command;
   }
 
   private LocalNode drawNode() {
