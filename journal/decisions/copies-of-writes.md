@@ -32,4 +32,3 @@ ZGC failed an allocation although the live heap left room. Probably other thread
 nor fewer large temporary arrays was tried.
 
 **Open.** Logs and their checkpoints may take about 40% of the budget, but only 20% is kept for them. Beside full states they exceed the budget, until unshipped entries can stay on disk.
-HTTP requests that wait for an owner have no room kept for their link's copy.

@@ -42,6 +42,7 @@ final class RoutedInvocation extends RoutedWork {
   private boolean isAttemptForwarded;
   private boolean wasInterrupted;
   private boolean isFinished;
+  private long reservedCopyBytes;
 
   RoutedInvocation(
       RoutingContext context,
@@ -106,7 +107,7 @@ final class RoutedInvocation extends RoutedWork {
       onDecision.accept(!isFinished);
     } else if (isRead()) {
       onDecision.accept(false);
-      isAttemptOutstanding = false;
+      setAttemptOutstanding(false);
       context.events.recordEvent("response_deferred");
       // The response may have grown when the read runs again.
       waitForResponseMemory(
@@ -182,19 +183,37 @@ final class RoutedInvocation extends RoutedWork {
   private void beginAttempt(Peer owner, boolean isForwarded) {
     ownerName = owner.name();
     isAttemptForwarded = isForwarded;
-    isAttemptOutstanding = true;
+    setAttemptOutstanding(true);
+  }
+
+  private void setAttemptOutstanding(boolean isOutstanding) {
+    isAttemptOutstanding = isOutstanding;
+    updateCopyReservation();
+  }
+
+  /**
+   * Counts a large body twice while it waits for an owner. All waiting invocations may be copied to
+   * links at once, which cannot refuse them.
+   */
+  void updateCopyReservation() {
+    int length = invocation.body().length;
+    if (length > MemoryBudget.MAX_SMALL_BYTES) {
+      long byteCount = isFinished || isAttemptOutstanding ? 0 : MemoryBudget.getArrayBytes(length);
+      context.memory.addBytes(MemoryPurpose.REQUEST, byteCount - reservedCopyBytes);
+      reservedCopyBytes = byteCount;
+    }
   }
 
   /** The member that received the attempt has answered that it does not run the object. */
   void markNotRun() {
-    isAttemptOutstanding = false;
+    setAttemptOutstanding(false);
   }
 
   void handleOutcome(InvocationResult outcome) {
     if (isFinished) {
       return;
     }
-    isAttemptOutstanding = false;
+    setAttemptOutstanding(false);
     responseBody = null;
     switch (outcome) {
       case InvocationResult.Final result -> finish(result);
@@ -255,6 +274,7 @@ final class RoutedInvocation extends RoutedWork {
 
   private void finish(InvocationResult.Final outcome) {
     isFinished = true;
+    updateCopyReservation();
     table.remove(this);
     cancelLocalLookup();
     boolean mayHaveWritten = wasInterrupted && !isRead();

@@ -3,13 +3,16 @@ package dev.tenure.core.session.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Principal;
+import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.port.PeerNetwork;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.wire.HostError;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -52,6 +55,37 @@ final class InvocationRoutingTest {
     fleet.runUntil(() -> !object.invocations.isEmpty());
     object.isAnswering = true;
     return result;
+  }
+
+  @Test
+  void keepsLargeRequestsAndTheirLinkCopiesWithinThePoolOfInput() {
+    var small = new FakeFleet(1, RoutingConfig.createDefault(), 100_000_000);
+    FakeNode node = small.nodes.getFirst();
+    var request =
+        new Invocation.Http(
+            Principal.ANONYMOUS, "POST", "", "", List.of(), new byte[1_000_000], null, null);
+    var outcomes = new ArrayList<InvocationResult.Final>();
+    var usedBytes = new LongSummaryStatistics();
+    int requestCount = 30;
+
+    for (int index = 0; index < requestCount; index++) {
+      node.router.submitRequest(
+          FakeFleet.OBJECT_ID, null, request, (outcome, _) -> outcomes.add(outcome));
+    }
+    small.runUntil(
+        () -> {
+          usedBytes.accept(node.budget.getUsedBytes(MemoryPurpose.REQUEST));
+          return outcomes.size() == requestCount;
+        });
+    small.runUntil(small::isIdle);
+
+    // The last request is admitted before its copy is counted.
+    assertThat(usedBytes.getMax())
+        .isLessThan(node.budget.getCapacityBytes(MemoryPurpose.REQUEST) + 2_000_000);
+    assertThat(outcomes)
+        .filteredOn(InvocationResult.Answered.class::isInstance)
+        .hasSizeGreaterThan(10);
+    assertThat(node.budget.getUsedBytes(MemoryPurpose.REQUEST)).isLessThan(200_000);
   }
 
   /** The frames are the probe, its acknowledgement, the request and the outcome. */
