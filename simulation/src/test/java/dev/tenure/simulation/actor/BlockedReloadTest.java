@@ -12,8 +12,8 @@ import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.object.ownership.ActivationConfig;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.simulation.fleet.SimulatedNode;
-import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ServerFrame;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -22,7 +22,6 @@ class BlockedReloadTest {
   private static final int VALUE_BYTES = 400_000;
 
   @Test
-  @ExpectedFailure(message = "the status of the healthy object")
   void activatesAnObjectWhileTheHistoryOfAHibernatingOneIsUnreadable() {
     var objects =
         new ObjectFleet(
@@ -47,13 +46,15 @@ class BlockedReloadTest {
     objects.runFor(Duration.ofSeconds(2));
 
     objects.setUnavailablePrefix(HistoryKeys.getBlobPrefix(ObjectKey.of(FIRST)));
-    socket.startSend("put a 1");
+    long blockedNumber = socket.startSend("put a 1");
     objects.runFor(Duration.ofSeconds(40));
     int status = objects.post(SECOND, "put a 1").status();
 
     objects.setUnavailablePrefix(null);
     assertThat(objects.post(SECOND, "put a 2").status()).isEqualTo(200);
     assertThat(status).as("the status of the healthy object").isEqualTo(200);
+    assertThat(socket.waitForAnswer(blockedNumber)).isInstanceOf(ServerFrame.Confirm.class);
+    assertThat(socket.frames).filteredOn(ServerFrame.Welcome.class::isInstance).hasSize(1);
   }
 
   private static void fillObject(ObjectFleet objects, ObjectId id) {

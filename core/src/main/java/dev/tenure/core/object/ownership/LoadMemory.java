@@ -12,6 +12,8 @@ import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.LoadLimit;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.wire.HostError;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,9 @@ public final class LoadMemory {
    */
   private static final int OVERHEAD_DIVISOR = 128;
 
+  /** Separates two builds if a blob's size can be read but its body cannot. */
+  private static final long REBUILD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private final HostContext<?> host;
   private final MemoryBudget budget;
   private final ObjectId objectId;
@@ -43,6 +48,8 @@ public final class LoadMemory {
   private boolean exceedsCapacity;
   private boolean isClosed;
   private boolean failsOnUnreadableBlobs;
+  private boolean waitsForUnreadableBlobs;
+  private @Nullable String unreadableKey;
   private boolean isUrgent = true;
   private Runnable onUrgent = () -> {};
 
@@ -67,6 +74,11 @@ public final class LoadMemory {
   /** Makes builds fail with {@code UNREADABLE} instead of retrying a blob without end. */
   void failOnUnreadableBlobs() {
     failsOnUnreadableBlobs = true;
+  }
+
+  /** Makes a build wait for an unreadable blob without its memory, and then start again. */
+  void releaseWhileBlobsAreUnreadable() {
+    waitsForUnreadableBlobs = true;
   }
 
   /** Tells whether a write or a request waits for the state, which is the default. */
@@ -178,7 +190,12 @@ public final class LoadMemory {
     exceedsCapacity = requestedBytes > budget.getCapacityBytes(purpose);
     Consumer<HistoryResult<ObjectState>> onResult =
         result -> {
-          if (exceededBytes == 0 || isClosed) {
+          if (waitsForUnreadableBlobs
+              && !isClosed
+              && result instanceof HistoryResult.Failure<?> failure
+              && failure.cause() == HistoryResult.Cause.UNREADABLE) {
+            waitForUnreadableBlob(() -> buildState(minBytes, maxBytes, builder, callback));
+          } else if (exceededBytes == 0 || isClosed) {
             callback.accept(result);
           } else {
             host.recordEvent("load_exceeded_reservation");
@@ -257,6 +274,15 @@ public final class LoadMemory {
             onRefused);
   }
 
+  /** Reads only the size of the blob, because no memory is reserved for its body. */
+  private void waitForUnreadableBlob(Runnable rebuild) {
+    Runnable onAnswer = () -> host.scheduler().schedule(REBUILD_DELAY_NANOS, rebuild);
+    store
+        .getBucket()
+        .getBounded(
+            Objects.requireNonNull(unreadableKey), 0, 0, _ -> onAnswer.run(), _ -> onAnswer.run());
+  }
+
   private boolean isLoadable(long stateBytes) {
     return purpose == MemoryPurpose.LOAD && stateBytes <= budget.getMaxLoadableBytes();
   }
@@ -313,7 +339,8 @@ public final class LoadMemory {
               }
               return !isClosed && exceededBytes == 0;
             },
-            failsOnUnreadableBlobs ? host::probeBucket : null);
+            failsOnUnreadableBlobs || waitsForUnreadableBlobs ? host::probeBucket : null,
+            key -> unreadableKey = key);
     builder.buildState(
         store.withLoadLimit(limit),
         result -> {

@@ -117,6 +117,7 @@ record OwnerHistoryReader(
   }
 
   void readLatestState(LoadMemory memory, Consumer<HistoryResult<ObjectState>> callback) {
+    memory.releaseWhileBlobsAreUnreadable();
     read((history, next) -> ownership.getLoader().loadState(history, null, memory, next), callback);
   }
 

@@ -380,12 +380,14 @@ public final class HistoryStore {
       return;
     }
     Consumer<Bucket.Failure> onUnreadable =
-        failure ->
-            callback.accept(
-                new Failure<>(
-                    Cause.UNREADABLE,
-                    "cannot read bucket object %s: status=%d, reason=%s"
-                        .formatted(key, failure.status(), failure.reason())));
+        failure -> {
+          loadLimit.onUnreadableKey().accept(key);
+          callback.accept(
+              new Failure<>(
+                  Cause.UNREADABLE,
+                  "cannot read bucket object %s: status=%d, reason=%s"
+                      .formatted(key, failure.status(), failure.reason())));
+        };
     // The probe waits out an outage of the whole bucket.
     bucket.tryGet(
         key,
