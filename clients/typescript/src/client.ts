@@ -294,11 +294,14 @@ export class TenureClient extends Emitter<ClientEvents> {
       this.#writes.startBatch();
     }
     const writes = states.flatMap((state) =>
-      this.#writes.adopt({
-        ...state,
-        principal: this.#principalGuard.resolvePrincipal(state),
-        position: this.#mergePosition(state),
-      }),
+      this.#writes.adopt(
+        {
+          ...state,
+          principal: this.#principalGuard.resolvePrincipal(state),
+          position: this.#mergePosition(state),
+        },
+        (queue) => this.#store?.listPredecessorIds(queue) ?? [],
+      ),
     );
     onAdded();
     if (this.#hasStarted) {
@@ -400,10 +403,9 @@ export class TenureClient extends Emitter<ClientEvents> {
       return;
     }
     if (this.#pauseTimer === undefined) {
-      const sends =
-        this.#store?.mustAdoptFirst && this.#writes.isOwnQueueCurrent
-          ? []
-          : queue.takeFrames(Date.now(), this.#store?.prepareSends(queue));
+      const sends = this.#store?.mustAdoptFirst(queue, this.#writes.isOwnQueueCurrent)
+        ? []
+        : queue.takeFrames(Date.now(), this.#store?.prepareSends(queue));
       [...sends, ...queries].forEach((frame) => socket.writeFrame(frame));
       if (sends.length > 0) {
         this.#writePacer.recordBatch(this.#intervalMillis);

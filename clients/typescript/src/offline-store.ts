@@ -178,9 +178,20 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     this.#mirrors.push(new StoredMirror(mirror, this.#partition, () => this.#scheduleMirrorSave()));
   }
 
-  /** @internal While true, none of the client's own writes is sent or counts as sent. */
-  get mustAdoptFirst(): boolean {
-    return this.#client?.adoptsWrites === true && this.#saver.queues.isWaiting(this.#client);
+  /** @internal While true, none of the writes of `queue` is sent or counts as sent. */
+  mustAdoptFirst(queue: WriteQueue, isOwnQueue: boolean): boolean {
+    const { queues } = this.#saver;
+    return (
+      this.#client?.adoptsWrites === true &&
+      (isOwnQueue
+        ? queues.isWaiting(this.#client)
+        : queue.isShared && queues.isWaiting(this.#client, this.listPredecessorIds(queue)))
+    );
+  }
+
+  /** @internal */
+  listPredecessorIds({ clientId }: WriteQueue): readonly string[] {
+    return this.#saver.queues.listPredecessorIds(clientId);
   }
 
   /** @internal */

@@ -61,8 +61,8 @@ type OrderedQueue = Pick<QueueHeader, 'clientId' | 'lockName' | 'predecessorIds'
  *
  * Invariant: a client's predecessors are the queues that its page knew to be ended when the client
  * was created. Its own queues are neither sent nor adopted while a predecessor is pending in another
- * client, and a failed read does not end that wait. An adopted queue never waits, so clients cannot
- * wait for each other.
+ * client, and a failed read does not end that wait. A queue of the `resume` option waits
+ * only for its own predecessors, and an adopted one never, so clients cannot wait for each other.
  *
  * The asynchronous methods must not overlap.
  */
@@ -149,11 +149,21 @@ export class StoredQueues {
     void this.#updateLocks();
   }
 
-  /** Whether a predecessor of `client` may be pending in another client, or in none. */
-  isWaiting(client: QueueClient): boolean {
-    return (this.#authors.get(client)?.predecessorIds ?? []).some(
+  /** Whether one of `predecessorIds` may be pending in a client other than `client`, or in none. */
+  isWaiting(
+    client: QueueClient,
+    predecessorIds: readonly string[] = this.#authors.get(client)?.predecessorIds ?? [],
+  ): boolean {
+    return predecessorIds.some(
       (id) => this.#isPending(id) && this.#copies.get(id)?.sender !== client,
     );
+  }
+
+  listPredecessorIds(clientId: string): readonly string[] {
+    if (!this.#copies.has(clientId)) {
+      this.#trackQueues();
+    }
+    return this.#copies.get(clientId)?.origin.predecessorIds ?? [];
   }
 
   /** Precedes each attempt of `client` to send the writes of `queue`. */

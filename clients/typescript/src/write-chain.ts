@@ -72,19 +72,29 @@ export class WriteChain {
   }
 
   /**
-   * Continues `state`, ahead of the client's own writes, and returns its pending writes. `current`
-   * may change.
+   * Continues `state`, ahead of the client's own writes and of the resumed ones that wait for it, and
+   * returns its pending writes. `current` may change.
    */
-  adopt(state: QueueState): AdoptedWrite[] {
+  adopt(
+    state: QueueState,
+    listPredecessorIds: (queue: WriteQueue) => readonly string[] = () => [],
+  ): AdoptedWrite[] {
     const { queue, writes } = WriteQueue.restore(state);
     if (state.holdCause !== undefined) {
       this.#heldQueues.push(queue);
       return [];
     }
     if (queue.size > 0) {
-      this.#ownQueue.rewind();
-      this.#ownQueue.setWindowSize();
-      this.#adoptedQueues.push(queue);
+      const follows = (later: WriteQueue, earlier: WriteQueue) =>
+        listPredecessorIds(later).includes(earlier.clientId);
+      const minIndex = this.#adoptedQueues.findLastIndex((other) => follows(queue, other)) + 1;
+      const successor =
+        this.#adoptedQueues
+          .slice(minIndex)
+          .find((other) => other.isShared && follows(other, queue)) ?? this.#ownQueue;
+      successor.rewind();
+      successor.setWindowSize();
+      this.#adoptedQueues.splice(this.pendingQueues.indexOf(successor), 0, queue);
       this.#batchNumbers.set(queue, this.#lastBatchNumber);
     }
     return writes;

@@ -2221,3 +2221,28 @@ test("follows an ended client's write that two tabs have resumed, one from its s
 
   expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/title=old', 'a/title=new']);
 });
+
+test.each(['connects', 'ends', 'stays unconnected'])(
+  "a string's write follows the stored one of a tab that %s",
+  async (behavior) => {
+    const resumer = await openBlockedResumer();
+    const author = await browser.openTab();
+    await sendAndFlush(author, 'a/title=new');
+    const resume = author.client.suspend();
+    await browser.waitFor(author.store.flush());
+    author.crash();
+    const { client } = await openClient(browser.openPage(), { resume });
+    await browser.waitUntil(() => client.status === 'connected');
+    await browser.advanceTime(500);
+
+    if (behavior === 'connects') {
+      resumer.resolveToken('first');
+    } else if (behavior === 'ends') {
+      resumer.crash();
+    }
+    await browser.waitFor(client.send('a/last=1'));
+
+    expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/title=old', 'a/title=new', 'a/last=1']);
+    expect(client.listHeldWrites()).toEqual([]);
+  },
+);
