@@ -3,7 +3,7 @@
 - **Found by** an independent test.
 - **Symptom.** A client that lost its socket, was refused, and was admitted again within 5 minutes got a value that had been put and deleted meanwhile.
 - **Cause.** Only a new subscription or the application's `close` removed its entry in `InterruptedSubscriptions`. The owner saw the end of a token, or a refused Refresh, as a lost socket.
-- **Fix.** Every final error of one of its sockets removes the entry, and so does the end of one without a subscription. The entry also expires with the socket's principal.
+- **Fix.** Every final error of one of its sockets removes the entry. So do the application's refusal with 429 or 503, which the first fix missed, and the end of a socket without a subscription. The entry also expires with the socket's principal.
   The gateway reports a failed Refresh as a principal that expires now, which needs no new message between nodes.
 - **Cost.** A client that is offline when its token expires gets the whole state if it has missed a deletion or an overwrite. After a failed Refresh, `onClose` sees that moment as `expiresAt`.
 - **Tests.** `SubscriptionTest.continuesNoSubscriptionAfterAnOpenWithoutIt` and `continuesASubscriptionOnlyUntilItsTokenExpires`; `AccessTest.continuesNoSubscriptionAfterARefusedRefresh`.

@@ -321,7 +321,7 @@ public final class Session implements SessionInput {
   /** Closes the socket after the output that is already queued. */
   public void close(int code, String reason) {
     leaveFanOut();
-    table.interruptedSubscriptions.removeEntry(this, List.of());
+    forgetSubscriptions();
     writer.runAfterTransfers(() -> end(SessionEnd.CLOSED, new SessionEvent.Closed(code, reason)));
   }
 
@@ -329,8 +329,13 @@ public final class Session implements SessionInput {
   public void fail(HostError error) {
     end(SessionEnd.FAILED, new SessionEvent.Failed(error));
     if (!error.isRetryable()) {
-      table.interruptedSubscriptions.removeEntry(this, List.of());
+      forgetSubscriptions();
     }
+  }
+
+  /** Makes the client's next socket a new subscriber. */
+  public void forgetSubscriptions() {
+    table.interruptedSubscriptions.removeEntry(this, List.of());
   }
 
   public void endAsDiverged(Position survivingPosition) {

@@ -29,6 +29,8 @@ class SubscriptionTest {
                 public void onOpen(Connection connection) {
                   if (storage.containsKey("refused")) {
                     throw new RefusedException("forbidden", "the client is revoked");
+                  } else if (storage.containsKey("suspended")) {
+                    throw new RefusedException(429, "suspended", "the client is suspended");
                   } else if (!storage.containsKey("unsubscribed")) {
                     connection.subscribe("s/");
                   }
@@ -153,7 +155,14 @@ class SubscriptionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"refused, false", "refused, true", "unsubscribed, false", "unsubscribed, true"})
+  @CsvSource({
+    "refused, false",
+    "refused, true",
+    "suspended, false",
+    "suspended, true",
+    "unsubscribed, false",
+    "unsubscribed, true"
+  })
   void continuesNoSubscriptionAfterAnOpenWithoutIt(String revocationKey, boolean isHalfOpen) {
     Position mirrored = fleet.post(FIRST, "fill s/large 10000").position();
     fleet.connect(FIRST, "bystander");

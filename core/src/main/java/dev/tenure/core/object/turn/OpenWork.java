@@ -90,6 +90,10 @@ public record OpenWork(
     boolean mayHaveApplied = savedState != null || resendAgeMillis > 0;
     HostError error = (mayHaveApplied ? refusal.withUnknownOutcome() : refusal).forClose().error();
     runtime.emit(_ -> session.fail(error));
+    if (refusal.isDeliberate()) {
+      // The application's refusal revokes access, even if the client may retry.
+      runtime.emit(_ -> session.forgetSubscriptions());
+    }
   }
 
   private @Nullable HostedConnection findEarlierConnection(ObjectRuntime runtime) {
