@@ -17,6 +17,7 @@ import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
@@ -100,6 +101,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
 
   final MessageBuffer message;
   private final InputBuffer input;
+
+  /** Null without TLS, and for a WebSocket. */
+  private @Nullable CloseNotifyDelay closeNotifyDelay;
+
   private boolean isDecoding;
   private boolean isPaused;
   private boolean hasInputEnded;
@@ -129,6 +134,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     message = new MessageBuffer(context.memory, this::execute, this::resumeInput);
     input = new InputBuffer(context.memory, message);
     channel.config().setRecvByteBufAllocator(input);
+    ChannelHandlerContext tls = channel.pipeline().context(SslHandler.class);
+    if (tls != null) {
+      closeNotifyDelay = new CloseNotifyDelay(() -> getProtocol().isBlocked());
+      channel.pipeline().addBefore(tls.name(), null, closeNotifyDelay);
+    }
     context.connectionCount.incrementAndGet();
     worker.addConnection(this);
     var _ = channel.closeFuture().addListener(_ -> handleClosed());
@@ -178,6 +188,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     if (!isDecoding && channel.isActive()) {
       try {
         decodeInput(Unpooled.EMPTY_BUFFER);
+        if (closeNotifyDelay != null) {
+          closeNotifyDelay.resumeInput();
+        }
         closeIfFinished();
       } catch (RuntimeException e) {
         closeAfterException(e);
@@ -282,6 +295,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
    * flight.
    */
   void moveToWorker(IoWorker target, Runnable onMoved) {
+    if (closeNotifyDelay != null) {
+      closeNotifyDelay.uninstall();
+      closeNotifyDelay = null;
+    }
     Runnable register =
         () -> {
           worker = target;

@@ -5,11 +5,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tenure.node.loop.CoreLoop;
 import dev.tenure.node.loop.SocketTransport;
-import dev.tenure.testing.ExpectedFailure;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
@@ -40,7 +38,6 @@ import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -117,19 +114,6 @@ class ChunkReceiverTest {
     client.shutdownOutput();
 
     assertThat(closeNotification.get(60, TimeUnit.SECONDS).isSuccess()).isTrue();
-  }
-
-  @Test
-  @ExpectedFailure(message = "output after a close_notify")
-  void answersAClientThatHasClosedItsOutputWithTls13() throws Exception {
-    Socket client = connectClient("TLSv1.3");
-    transport.ignoresShutdown = true;
-    client.shutdownOutput();
-    closeNotification.get(60, TimeUnit.SECONDS);
-
-    var written = accepted.get().writeAndFlush(Unpooled.wrappedBuffer(new byte[] {1})).await();
-
-    assertThat(written.isSuccess()).as("output after a close_notify").isTrue();
   }
 
   /** Returns a client whose channel has registered again, as after a WebSocket upgrade. */

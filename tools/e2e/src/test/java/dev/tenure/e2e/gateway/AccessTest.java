@@ -20,6 +20,7 @@ import dev.tenure.wire.ServerFrame;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -29,6 +30,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -403,13 +405,42 @@ final class AccessTest {
   }
 
   @Test
-  void servesTlsAndRotatesItsCertificate() throws Exception {
-    LoopbackCertificate served = LoopbackCertificate.generateFiles(directory);
+  void answersTheRequestsThatPrecedeACloseNotify(@TempDir Path certificateDirectory)
+      throws Exception {
+    LoopbackCertificate served = LoopbackCertificate.generateFiles(certificateDirectory);
+    LocalNode secure = startSecureNode(served);
+    SocketFactory sockets = RawConnection.createTrustingContext(served).getSocketFactory();
+
+    for (List<Integer> lengths : List.of(List.of(1), List.of(1, 1, 1), List.of(20_000, 5000, 1))) {
+      Socket socket = sockets.createSocket(secure.getUrl().getHost(), secure.getUrl().getPort());
+      try (var connection = new RawConnection(socket)) {
+        for (int length : lengths) {
+          connection.writeRequest("POST /objects/echo/half-closed", "x".repeat(length));
+        }
+        socket.shutdownOutput();
+
+        for (int length : lengths) {
+          assertThat(connection.readReply().body().length()).isEqualTo(length);
+        }
+        connection.readUntilClosed();
+      }
+    }
+  }
+
+  private static LocalNode startSecureNode(LoopbackCertificate served) throws Exception {
     LocalNode secure = cluster.createNode();
     secure.setExtraArguments(served.toNodeArguments());
     secure.start();
     SSLContext tls = RawConnection.createTrustingContext(served);
     Polling.waitUntil("the node is ready", Duration.ofSeconds(60), () -> isReady(tls, secure));
+    return secure;
+  }
+
+  @Test
+  void servesTlsAndRotatesItsCertificate() throws Exception {
+    LoopbackCertificate served = LoopbackCertificate.generateFiles(directory);
+    LocalNode secure = startSecureNode(served);
+    SSLContext tls = RawConnection.createTrustingContext(served);
 
     try (RawConnection socket = connectWithTls(tls, secure)) {
       assertThat(socket.requestUpgrade("/objects/echo/tls").status()).isEqualTo(101);
