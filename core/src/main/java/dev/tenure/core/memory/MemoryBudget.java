@@ -48,6 +48,9 @@ public final class MemoryBudget {
   /** The inline records of this many heads fit in the unused memory of a node that is half full. */
   private static final int INLINE_HEAD_COUNT = 8192;
 
+  /** About the heap of a state's entry beside its key and value. */
+  private static final int ENTRY_OVERHEAD_BYTES = 128;
+
   private static final long LARGE_ARRAY_ALIGNMENT = 2 << 20;
   private static final long ARRAY_HEADER_BYTES = 16;
   private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
@@ -68,6 +71,9 @@ public final class MemoryBudget {
   private final AtomicLong evictingBytes = new AtomicLong();
   private final AtomicLong refusalTotal = new AtomicLong();
   private final AtomicBoolean isOvercommitActive = new AtomicBoolean();
+
+  /** What {@link #tryOverdrawStates} has granted since the states last fitted in their share. */
+  private final AtomicLong stateOverdraftBytes = new AtomicLong();
 
   /**
    * The gauges and counters of the budget.
@@ -157,7 +163,11 @@ public final class MemoryBudget {
 
   /** Counts memory that cannot be refused, or with a negative {@code difference} releases any. */
   public void addBytes(MemoryPurpose purpose, long difference) {
-    ledger.updateAndGet(current -> current.withAddedBytes(purpose, difference));
+    MemoryLedger updated =
+        ledger.updateAndGet(current -> current.withAddedBytes(purpose, difference));
+    if (stateOverdraftBytes.get() > 0 && updated.getAvailableStateBytes() >= 0) {
+      stateOverdraftBytes.set(0);
+    }
     grantWaiters();
   }
 
@@ -223,6 +233,22 @@ public final class MemoryBudget {
     long uncommittedBytes = current.getUsedBytes(MemoryPurpose.WRITE) / WRITE_COPY_COUNT;
     return addedBytes + keptBytes + uncommittedBytes <= current.getAvailableStateBytes()
         && newBytes <= maxStateBytes;
+  }
+
+  /**
+   * Lets a small state of {@code stateBytes} grow a little although {@link #allowsGrowth} is false.
+   * Memory that cannot be refused may exceed the share of states by any amount, so this counts only
+   * its own grants, which are at most the headroom in one shortage.
+   */
+  public boolean tryOverdrawStates(long stateBytes, long addedBytes) {
+    if (addedBytes > smallBytes || !isSmall(MemoryPurpose.STATE, stateBytes + addedBytes)) {
+      return false;
+    }
+    long chargedBytes = addedBytes + ENTRY_OVERHEAD_BYTES;
+    LongPredicate fits = grantedBytes -> grantedBytes + chargedBytes <= headroomBytes;
+    return fits.test(
+        stateOverdraftBytes.getAndUpdate(
+            grantedBytes -> fits.test(grantedBytes) ? grantedBytes + chargedBytes : grantedBytes));
   }
 
   /** Whether a connection may get a large state, which leaves half of the pool to others. */

@@ -256,10 +256,14 @@ class MemoryShortageTest {
   }
 
   private void reserveWholeBudget(MemoryPurpose purpose) {
+    reserveBudgetPercent(purpose, 100);
+  }
+
+  private void reserveBudgetPercent(MemoryPurpose purpose, int percent) {
     for (SimulatedNode node : fleet.fleet.getNodes()) {
       MemoryBudget budget = node.getCore().getContext().memory().getBudget();
       reservations.add(new Reservation(budget, purpose));
-      reservations.getLast().resizeTo(budget.getLimitBytes());
+      reservations.getLast().resizeTo(budget.getLimitBytes() * percent / 100);
     }
   }
 
@@ -333,6 +337,50 @@ class MemoryShortageTest {
     assertThat(answers.getFirst().body()).isEqualTo("a=1 b=2");
     MemoryBudget budget = fleet.findOwner(FIRST).getCore().getContext().memory().getBudget();
     assertThat(budget.getUsedBytes(MemoryPurpose.SMALL_LOAD)).isZero();
+  }
+
+  @Test
+  void growsSmallObjectsByABoundedAmountWhileOtherMemoryExceedsTheShareOfStates() {
+    restartWithBudget(100_000_000);
+    fleet.post(FIRST, "put a 1");
+
+    for (int shortageNumber = 0; shortageNumber < 2; shortageNumber++) {
+      reserveBudgetPercent(MemoryPurpose.UNTRACKED, 70);
+      int writeCount = 0;
+      while (writeCount < 100 && fleet.post(FIRST, "fill b 20000").status() == 200) {
+        assertThat(fleet.post(FIRST, "clear").status()).isEqualTo(200);
+        writeCount++;
+      }
+      releaseMemory();
+
+      assertThat(writeCount).as("writes of 20 kB in a 128th of the budget").isBetween(35, 39);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void loadsASmallObjectWhileOtherMemoryExceedsTheShareOfStates(boolean isExceededBeforeLoad) {
+    String manyKeys =
+        IntStream.range(0, 200).mapToObj(index -> "put " + index + " 1").collect(joining(";"));
+    fleet.post(FIRST, manyKeys);
+    restartWithBudget(100_000_000);
+    if (isExceededBeforeLoad) {
+      reserveBudgetPercent(MemoryPurpose.UNTRACKED, 70);
+    }
+
+    List<Answer> answers = fleet.submit(FIRST, "POST", "put b 2", null, null);
+    if (!isExceededBeforeLoad) {
+      fleet.waitUntil(
+          "the load has reserved memory",
+          () ->
+              fleet.fleet.getNodes().stream()
+                  .map(node -> node.getCore().getContext().memory().getBudget())
+                  .anyMatch(budget -> budget.getUsedBytes(MemoryPurpose.LOAD) > 0));
+      reserveBudgetPercent(MemoryPurpose.UNTRACKED, 70);
+    }
+    fleet.waitUntil("the write is answered", () -> !answers.isEmpty());
+
+    assertThat(answers.getFirst().status()).as(answers.getFirst().body()).isEqualTo(200);
   }
 
   @Test

@@ -212,7 +212,7 @@ public final class LoadMemory {
             callback.accept(
                 new HistoryResult.Failure<>(HistoryResult.Cause.NO_MEMORY, error.message()));
     if (purpose == MemoryPurpose.LOAD
-        && exceededBytes == 0
+        && (exceededBytes == 0 || smallLoadBuffers == null)
         && bufferBytes > 0
         && budget.isSmall(purpose, minBytes)
         && !budget.canReserve(purpose, requestedBytes)) {
@@ -264,14 +264,25 @@ public final class LoadMemory {
               }
               runBuilder(
                   builder,
-                  heapBytes ->
-                      budget.isSmall(purpose, heapBytes) && reservation.tryGrowTo(heapBytes),
+                  this::tryGrowSmallState,
                   result -> {
                     buffers.release();
                     callback.accept(result);
                   });
             },
             onRefused);
+  }
+
+  private boolean tryGrowSmallState(long heapBytes) {
+    if (!budget.isSmall(purpose, heapBytes)) {
+      return false;
+    }
+    long heldBytes = reservation.getByteCount();
+    if (!reservation.tryGrowTo(heapBytes)
+        && budget.tryOverdrawStates(heldBytes, heapBytes - heldBytes)) {
+      reservation.resizeTo(heapBytes);
+    }
+    return reservation.getByteCount() >= heapBytes;
   }
 
   /** Reads only the size of the blob, because no memory is reserved for its body. */

@@ -302,7 +302,7 @@ public final class HandlerMemory {
    * only a part of that time counts.
    */
   void checkGrowth(long addedBytes) {
-    if (addedBytes <= 0 || allowsGrowth(addedBytes)) {
+    if (addedBytes <= 0 || allowsGrowth(addedBytes) || tryOverdraw(addedBytes)) {
       return;
     } else if (canWaitForRoom(addedBytes)) {
       throw recordShortage(MemoryPurpose.LOAD, getRoomBytes(addedBytes));
@@ -326,6 +326,12 @@ public final class HandlerMemory {
         ? recordShortage(MemoryPurpose.STATE, newBytes)
         : new HostRefusedException(
             ErrorCode.LIMIT_EXCEEDED, createGrowthRefusal("the state", newBytes).message());
+  }
+
+  private boolean tryOverdraw(long addedBytes) {
+    return !isOverMemoryLimit
+        && writtenBytes + addedBytes <= budget.getSmallBytes()
+        && budget.tryOverdrawStates(state.getHeapBytes(), addedBytes);
   }
 
   void checkConnectionGrowth(long oldBytes, long newBytes) {

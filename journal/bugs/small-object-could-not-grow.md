@@ -1,0 +1,12 @@
+# A small object could not grow beside memory that cannot be refused
+
+- **Found by** `MemoryStressTest`, in one of 11 runs with seed 1 on four shared CPUs.
+- **Symptom.** After a failover, a stroke got `overloaded`: "cannot grow to 12108 bytes".
+- **Cause.** Small states may exceed the share of states by a 32nd of the budget, but that margin was measured on the whole share. Retained snapshots, outboxes and untracked memory count there
+  without a check, and so can take the margin at once. Which of them did in that run is unknown. In a traced run, one measurement of an object added 27 MiB, and left the share 17 MiB over, where the margin is 11.
+  A small load failed in the same way, and then waited as a large one.
+- **Fix.** Beyond that margin, small writes and small loads have an overdraft of a 128th of the budget. It counts only its own grants, and starts again when the states fit in their share.
+  A small load that has outgrown an ordinary reservation is repeated as a small one first.
+- **Rejected.** A larger margin only moves the case. An assured share for small states would not help a node that many small objects have filled.
+- **Cost.** A node can exceed its budget by a further 128th. Deletions do not refill the overdraft, so a lasting excess still refuses growth in the end.
+- **Tests.** The two tests of `MemoryShortageTest` that end in `WhileOtherMemoryExceedsTheShareOfStates`.
