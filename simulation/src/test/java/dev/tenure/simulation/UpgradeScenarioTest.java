@@ -78,6 +78,19 @@ class UpgradeScenarioTest {
   }
 
   @Test
+  void newNodeWaitsOnlyOnceForTheLeasesOfKilledNodes() {
+    setFormatVersion(1);
+    oldNodes.forEach(SimulatedNode::kill);
+    cluster.getFleet().addNode("zone-0");
+    cluster.waitUntil(
+        "the format is raised", () -> !Json.hasOlderVersion(bucket.getBody(CLUSTER_KEY)));
+
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(bucket.listKeys("leases/")).hasSize(oldNodes.size() + 1);
+  }
+
+  @Test
   void newNodeKeepsWaitingWhileTheBucketRefusesRenewals() {
     setFormatVersion(1);
     SimulatedNode newNode = cluster.getFleet().addNode("zone-0");

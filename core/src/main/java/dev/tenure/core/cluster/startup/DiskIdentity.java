@@ -4,6 +4,7 @@ import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterIdentity;
+import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.model.RandomIds;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Disk;
@@ -11,7 +12,9 @@ import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.storage.history.BatchStore;
 import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.MalformedDataException;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -45,7 +48,8 @@ public record DiskIdentity(UUID clusterId, UUID diskId) {
     var client =
         new BucketClient(
             bucket, scheduler, random, MAX_CONCURRENT_REQUESTS, BucketClient.Urgency.HEDGED);
-    new Loader(journalDisk, client, scheduler, random, maxFormat, callback).readDisk();
+    new Loader(journalDisk, client, scheduler, random, maxFormat, new HashSet<>(), callback)
+        .readDisk();
   }
 
   private record Loader(
@@ -54,6 +58,7 @@ public record DiskIdentity(UUID clusterId, UUID diskId) {
       Scheduler scheduler,
       RandomGenerator random,
       int maxFormat,
+      Set<Lease> expiredLeases,
       Consumer<Result> callback) {
     void readDisk() {
       disk.readFile(
@@ -116,8 +121,14 @@ public record DiskIdentity(UUID clusterId, UUID diskId) {
           cluster -> {
             if (stored == null || stored.clusterId().equals(cluster.clusterId())) {
               new UpgradeGate(
-                      bucket, scheduler, random, () -> finishLoading(stored, cluster, found))
-                  .pollBucket();
+                      bucket,
+                      scheduler,
+                      random,
+                      expired -> {
+                        expiredLeases.addAll(expired);
+                        finishLoading(stored, cluster, found);
+                      })
+                  .pollMembers(Set.copyOf(expiredLeases));
             } else {
               refuse(
                   "the data directory belongs to cluster %s, but the bucket holds cluster %s"

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -34,10 +35,15 @@ final class UpgradeGate {
   private final BucketClient bucket;
   private final Scheduler scheduler;
   private final RandomGenerator random;
-  private final Runnable onPassed;
+  private final Consumer<Set<Lease>> onPassed;
   private long lastLogNanos;
 
-  UpgradeGate(BucketClient bucket, Scheduler scheduler, RandomGenerator random, Runnable onPassed) {
+  /** {@code onPassed} gets the expired leases. */
+  UpgradeGate(
+      BucketClient bucket,
+      Scheduler scheduler,
+      RandomGenerator random,
+      Consumer<Set<Lease>> onPassed) {
     this.bucket = bucket;
     this.scheduler = scheduler;
     this.random = random;
@@ -45,11 +51,8 @@ final class UpgradeGate {
     this.lastLogNanos = scheduler.getMonotonicNanos() - LOG_INTERVAL_NANOS;
   }
 
-  void pollBucket() {
-    pollMembers(Set.of());
-  }
-
-  private void pollMembers(Set<Lease> expiredLeases) {
+  /** It does not wait again for {@code expiredLeases} that are unchanged. */
+  void pollMembers(Set<Lease> expiredLeases) {
     MemberVersions.findIncompatible(bucket, members -> readLeases(members, expiredLeases));
   }
 
@@ -69,7 +72,7 @@ final class UpgradeGate {
 
   private void evaluateLeases(List<Lease> activeLeases, Set<Lease> expiredLeases) {
     if (expiredLeases.containsAll(activeLeases)) {
-      onPassed.run();
+      onPassed.accept(expiredLeases);
       return;
     }
 
