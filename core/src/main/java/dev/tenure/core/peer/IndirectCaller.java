@@ -30,10 +30,15 @@ public final class IndirectCaller {
    *
    * @param clockOffsetNanos a lower bound of the target's monotonic clock minus this node's; null
    *     if its release does not tell
+   * @param isEarlierRelease whether the target's echo is that of release 0.3.0 or earlier
    */
-  public record Path(Address target, @Nullable Peer intermediary, @Nullable Long clockOffsetNanos) {
+  public record Path(
+      Address target,
+      @Nullable Peer intermediary,
+      @Nullable Long clockOffsetNanos,
+      boolean isEarlierRelease) {
     public Path(Address target, @Nullable Peer intermediary) {
-      this(target, intermediary, null);
+      this(target, intermediary, null, true);
     }
   }
 
@@ -47,7 +52,7 @@ public final class IndirectCaller {
 
   /** Answers echoes, and forwards the calls of other nodes. */
   public void registerHandlers() {
-    messenger.registerCall(Service.ECHO, (_, _, reply) -> reply.accept(createEchoReply(scheduler)));
+    messenger.registerCall(Service.ECHO, (_, _, reply) -> reply.accept(createPathReply(scheduler)));
     messenger.registerCall(
         Service.INDIRECT_CALL, (_, request, reply) -> forwardCall(request, reply));
   }
@@ -55,6 +60,11 @@ public final class IndirectCaller {
   /** Returns the start of every reply to {@link Service#ECHO}. */
   public static ByteWriter createEchoReply(Scheduler scheduler) {
     return new ByteWriter().writeLong(scheduler.getMonotonicNanos());
+  }
+
+  /** Returns the reply to an empty {@link Service#ECHO}. Release 0.3.0 lacks its last byte. */
+  public static ByteWriter createPathReply(Scheduler scheduler) {
+    return createEchoReply(scheduler).writeBoolean(true);
   }
 
   /** Reports the first path on which {@code target} answers, or nothing if there is none. */
@@ -114,7 +124,10 @@ public final class IndirectCaller {
   private Path addClockOffset(Path path, ByteReader echo) {
     return echo.hasRemaining()
         ? new Path(
-            path.target(), path.intermediary(), echo.readLong() - scheduler.getMonotonicNanos())
+            path.target(),
+            path.intermediary(),
+            echo.readLong() - scheduler.getMonotonicNanos(),
+            !echo.hasRemaining())
         : path;
   }
 

@@ -318,10 +318,10 @@ final class PeerProbe {
   }
 
   private ByteWriter answerEcho(Peer sender, ByteReader request) {
-    ByteWriter reply = IndirectCaller.createEchoReply(context.scheduler());
     if (!request.hasRemaining()) {
-      return reply;
+      return IndirectCaller.createPathReply(context.scheduler());
     }
+    ByteWriter reply = IndirectCaller.createEchoReply(context.scheduler());
     storeReport(sender, HealthReport.read(request));
     return writeReport(reply, sender, request.hasRemaining());
   }

@@ -56,6 +56,11 @@ public sealed interface ObjectCommand {
 
   record Failed(HostError error) implements Result {}
 
+  /** Whether a node of release 0.3.0 drops it without an answer. */
+  default boolean isUnknownToEarlierRelease() {
+    return this instanceof Release || (this instanceof Restore restore && restore.isForced());
+  }
+
   default void write(ByteWriter writer) {
     switch (this) {
       case Restore(HistoryPoint point, boolean isForced) ->
