@@ -8,6 +8,7 @@ import dev.tenure.cli.scan.ErasureRequests;
 import dev.tenure.cli.scan.MemoryBudget;
 import dev.tenure.cli.scan.ObjectScan;
 import dev.tenure.cli.scan.WakeUps;
+import dev.tenure.cli.scan.Workers;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.lease.Lease;
@@ -109,7 +110,7 @@ final class ClusterRestore {
 
   /** Returns the number of objects, and reports those that are damaged to {@code scan}. */
   long restoreObjects(ObjectScan scan) {
-    source.visitObjects(source.getItems().keySet(), scan, "restore", this::restoreObject);
+    source.visitObjects(source.getItems().keySet(), scan, "restore", this::restoreOrOmitObject);
     source.visitLosses(scan, copier::createKey);
     return objectCount.get();
   }
@@ -122,6 +123,19 @@ final class ClusterRestore {
           "another cluster was created in " + target + " during the restore");
     }
     target.deleteKey(BucketMarkers.RESTORE_KEY);
+  }
+
+  /** Blobs without a head would make the name of an omitted object count as damaged (R18). */
+  private void restoreOrOmitObject(StoredObject object, Position last) {
+    try {
+      restoreObject(object, last);
+    } catch (BucketSession.HistoryException e) {
+      ObjectKey key = object.history().objectKey();
+      if (target.readKey(HistoryKeys.getHeadKey(key)).isEmpty()) {
+        Workers.runAll(target.listKeys(HistoryKeys.getBlobPrefix(key)), target::deleteKey);
+      }
+      throw new BucketSession.HistoryException(object.head().id() + ": " + e.getMessage());
+    }
   }
 
   private void restoreObject(StoredObject object, Position last) {

@@ -100,6 +100,20 @@ class BackupCommandsTest extends BackupFixtureTest {
   }
 
   @Test
+  void incompleteRestoreLeavesNoBlobOfADamagedObject() {
+    appendValue("second");
+    appendValue("third");
+    runBackup();
+    deleteKey("backup", listKeys("backup", "blobs/").getLast());
+
+    Result result = runRestore("restored", "--allow-incomplete");
+
+    checkSuccess(result);
+    assertThat(listKeys("restored", HistoryKeys.BLOB_PREFIX)).isEmpty();
+    assertThat(result.errorOutput()).contains("board/large");
+  }
+
+  @Test
   void verifyFailsWithoutAnyOneKeyOfAnyGeneration() {
     try (BucketSession session = openSession("test")) {
       var incarnation = new IncarnationId(UUID.randomUUID());
