@@ -12,8 +12,10 @@ import dev.tenure.cli.scan.ErasureRequests;
 import dev.tenure.cli.scan.WakeUps;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.PurgeMarks;
 import dev.tenure.core.storage.history.BlobId;
+import dev.tenure.core.storage.history.BucketHistories.StoredObject;
 import dev.tenure.core.storage.history.CreationBatch;
 import dev.tenure.core.storage.history.CreationBatch.Busy;
 import dev.tenure.core.storage.history.CreationBatch.Installed;
@@ -39,6 +41,7 @@ import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.history.SnapshotRef;
 import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.history.WakeUpEntry;
+import dev.tenure.core.storage.history.WakeUpPause;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.core.storage.state.WriteRecord;
@@ -47,8 +50,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +72,9 @@ final class ObjectRecovery {
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(90);
 
   private static final Duration KEPT_CLAIM_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration PAUSE_DELAY =
+      ActorConfig.createDefault().wakeUpScanInterval().plusSeconds(2);
+  private static final int MAX_REFUSAL_COUNT = 2;
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
   private final StoredGeneration generation;
@@ -79,6 +87,9 @@ final class ObjectRecovery {
   private final long startNanos = CommandEnvironment.getCurrent().getMonotonicNanos();
   private final HistoryConfig config = HistoryConfig.createDefault();
   private Position position;
+  private long pauseNanos;
+  private boolean hasSelectedWrites = true;
+  private boolean isOutdated;
   private Predicate<Position> isLost = _ -> false;
   private @Nullable Occupant occupant;
   private @Nullable Head newHead;
@@ -128,6 +139,23 @@ final class ObjectRecovery {
     return wakeUp;
   }
 
+  void pauseWakeUps() {
+    if (replacement != Replacement.NONE) {
+      CommandEnvironment environment = CommandEnvironment.getCurrent();
+      UUID pauseId = environment.createUuid();
+      target.runOperation(
+          onDone -> new WakeUpPause(key).storeKey(target.getBucketClient(), pauseId, onDone));
+      pauseNanos = environment.getMonotonicNanos();
+    }
+  }
+
+  void resumeWakeUps() {
+    if (replacement != Replacement.NONE) {
+      target.runOperation(
+          onDone -> new WakeUpPause(key).deleteKeys(target.getBucketClient(), onDone));
+    }
+  }
+
   /** Checks that the object may be recovered and that its copy is readable. It writes nothing. */
   void checkRecovery(CreationBatch batch, @Nullable AdminClient admin) {
     visitBackedUpHead(
@@ -136,8 +164,32 @@ final class ObjectRecovery {
           if (occupant instanceof Vacant(Target vacant)) {
             isLost = selectLostWrites(vacant, backedUp);
             checkSource(backedUp);
+          } else if (!isDeletedSince()) {
+            compareInstalledHistory();
           }
         });
+  }
+
+  /** The run that has installed it may be old, and may have had another source. */
+  private void compareInstalledHistory() {
+    StoredObject current = target.readObjectOrTombstone(key, Function.identity());
+    Position last = current.history().getLast().position();
+    hasSelectedWrites =
+        findSurvivingPosition(target, current.history(), position)
+            .map(position::equals)
+            .orElse(true);
+    boolean isUnchanged = last.equals(position) && current.head().owner() == null;
+    isOutdated = !hasSelectedWrites || (replacement != Replacement.NONE && !isUnchanged);
+  }
+
+  /** Whether the object has the writes of the selected state, and is not deleted. */
+  boolean hasSelectedWrites() {
+    return isInstalled() && !isDeletedSince() && hasSelectedWrites;
+  }
+
+  /** Whether an earlier run has recovered the object, and it is not what this run should leave. */
+  boolean isOutdated() {
+    return isOutdated;
   }
 
   /** Uploads all but the head. */
@@ -237,12 +289,17 @@ final class ObjectRecovery {
     CommandEnvironment environment = CommandEnvironment.getCurrent();
     OwnerResolver owners = batch.getInstaller().owners();
     Occupant found = findOccupant(batch);
-    if (admin != null && isOpen(owners, found)) {
-      requestRelease(admin);
-    }
-    while (isOpen(owners, found)) {
+    int refusalCount = 0;
+    while (true) {
+      boolean isOpen = isOpen(owners, found);
+      if (!isOpen && !mayBeWoken(found)) {
+        break;
+      }
+      if (isOpen && admin != null) {
+        refusalCount = requestRelease(admin, refusalCount);
+      }
       // A node keeps the claim of an idle object with writes for its --claim-timeout.
-      boolean keepsClaim = admin == null && found instanceof Written;
+      boolean keepsClaim = isOpen && admin == null && found instanceof Written;
       long elapsedNanos = environment.getMonotonicNanos() - startNanos;
       if (keepsClaim && elapsedNanos >= KEPT_CLAIM_TIMEOUT.toNanos()) {
         throw new BucketSession.HistoryException(
@@ -256,10 +313,23 @@ final class ObjectRecovery {
     return found;
   }
 
-  private void requestRelease(AdminClient admin) {
+  /** A node sees the pause only in its next scan. */
+  private boolean mayBeWoken(Occupant found) {
+    return replacement != Replacement.NONE
+        && found instanceof Written(HeadStatus status)
+        && status.stored().head().claim().indexedWakeUpMillis() != Long.MAX_VALUE
+        && CommandEnvironment.getCurrent().getMonotonicNanos() - pauseNanos < PAUSE_DELAY.toNanos();
+  }
+
+  /** Returns the new count of consecutive refusals. One may only mean that a deletion has ended. */
+  private int requestRelease(AdminClient admin, int refusalCount) {
     try {
       OwnerOptions.runCommand(admin, id, "release", Map.of());
+      return 0;
     } catch (OperatorException e) {
+      if (refusalCount < MAX_REFUSAL_COUNT) {
+        return refusalCount + 1;
+      }
       throw new BucketSession.HistoryException("was not released: " + e.getMessage());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -289,7 +359,8 @@ final class ObjectRecovery {
         target.await(
             callback -> ReplacedHistory.readHistory(target.getStore(), vacant, end, callback));
     Optional<Predicate<Position>> filter =
-        replaced.findLostWrites(last -> findSurvivingPosition(backedUp, last));
+        replaced.findLostWrites(
+            last -> findSurvivingPosition(source, new History(key, backedUp.manifest()), last));
     if (replacement != Replacement.WITH_LOSS
         && filter.orElse(_ -> true).test(replaced.lastUnsalvageable())) {
       throw new BucketSession.HistoryException(
@@ -299,10 +370,12 @@ final class ObjectRecovery {
     return filter.orElse(Positions.selectAfter(end));
   }
 
-  private Optional<Position> findSurvivingPosition(Head backedUp, Position last) {
-    var history = new History(key, backedUp.manifest());
+  /** The result is empty if that part of the history has expired. */
+  private static Optional<Position> findSurvivingPosition(
+      BucketSession session, History history, Position last) {
     HistoryResult<Position> result =
-        source.await(callback -> source.getReader().findSurvivingPosition(history, last, callback));
+        session.await(
+            callback -> session.getReader().findSurvivingPosition(history, last, callback));
     return switch (result) {
       case HistoryResult.Success<Position>(Position surviving) -> Optional.of(surviving);
       case HistoryResult.Failure<Position>(var cause, _)

@@ -91,9 +91,8 @@ final class RecoveryBatch {
     }
     var run = CreationRun.start(target, "restore-backup", sourceDigest, !listWakeUps().isEmpty());
     Set<RecoveredObject> created = new LinkedHashSet<>();
-    if (runPhase(recovery -> recovery.checkRecovery(run.batch(), admin))
-        && runPhase(ObjectRecovery::uploadHistory)
-        && (writeHeads(run.batch()) || target.read(run.batch()::findIfUncommitted).isEmpty())) {
+    long earlierErrorCount = scan.getErrorCount();
+    if (installObjects(run.batch())) {
       run.commitAndWake(listWakeUps());
       recoveries.forEach(
           (object, recovery) -> {
@@ -101,14 +100,36 @@ final class RecoveryBatch {
               errorOutput.println(
                   Output.escape(object.object())
                       + " was deleted since an unfinished run recovered it. Once a run has succeeded, the next one recovers it again");
-            } else if (recovery.isInstalled()) {
+            } else if (recovery.hasSelectedWrites()) {
               created.add(object);
             }
           });
       recoverSalvage(created);
     }
-    run.endRun(scan, errorOutput);
+    // A name that is in no generation is no part of the batch.
+    run.endRun(scan.getErrorCount() == earlierErrorCount, errorOutput);
+    recoveries.forEach(
+        (object, recovery) -> {
+          if (recovery.isOutdated()) {
+            created.remove(object);
+            scan.addError(
+                object.object(),
+                "is unchanged, because an interrupted run has recovered it, although it is now open or not at %s; a further run with --replace replaces it"
+                    .formatted(object.position()));
+          }
+        });
     return List.copyOf(created);
+  }
+
+  /** Returns whether the batch can commit. */
+  private boolean installObjects(CreationBatch batch) {
+    recoveries.values().forEach(ObjectRecovery::pauseWakeUps);
+    boolean canCommit =
+        runPhase(recovery -> recovery.checkRecovery(batch, admin))
+            && runPhase(ObjectRecovery::uploadHistory)
+            && (writeHeads(batch) || target.read(batch::findIfUncommitted).isEmpty());
+    recoveries.values().forEach(ObjectRecovery::resumeWakeUps);
+    return canCommit;
   }
 
   private boolean writeHeads(CreationBatch batch) {

@@ -86,7 +86,7 @@ public final class ImportCommand implements Callable<Integer> {
       var run = CreationRun.start(session, "import", digest, hasPendingWork);
       var scan = new ObjectScan(session, output.getErr());
       importFile(path, run, scan);
-      run.endRun(scan, output.getErr());
+      run.endRun(scan.getErrorCount() == 0, output.getErr());
       printReport(scan);
       return scan.getExitCode();
     }

@@ -30,9 +30,9 @@ public record CreationRun(BucketSession session, CreationBatch batch) {
     Workers.runAll(entries, entry -> WakeUps.writeEntry(session, entry));
   }
 
-  /** Finishes the batch after a run without errors, and otherwise tells what it leaves behind. */
-  public void endRun(ObjectScan scan, PrintWriter errorOutput) {
-    if (scan.getErrorCount() == 0) {
+  /** Finishes the batch after a complete run, and otherwise tells what it leaves behind. */
+  public void endRun(boolean isComplete, PrintWriter errorOutput) {
+    if (isComplete) {
       session.read(batch::finish);
     } else {
       session

@@ -2,8 +2,15 @@ package dev.tenure.cli.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
+import dev.tenure.core.bucket.Json;
+import dev.tenure.core.cluster.lease.Lease;
+import dev.tenure.core.model.Verdict;
+import dev.tenure.core.port.Bucket;
+import dev.tenure.core.storage.history.BatchRecord;
+import dev.tenure.core.storage.history.BatchStore;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryConfig;
@@ -18,6 +25,8 @@ import dev.tenure.core.storage.state.OperationBatch;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.FormatVersion;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -51,6 +60,76 @@ class ReplacedHistoryTest extends MessageFixtureTest {
     checkSuccess(runRestore("test", "board/large", "--replace"));
 
     assertThat(listSalvagedSequences()).containsExactly(2L, 3L, 4L);
+  }
+
+  @Test
+  void replacesAnObjectAfterARunThatLackedAnotherName() {
+    String[] arguments = {"board/large", "board/missing", "--replace"};
+    checkFailure(runRestore("test", arguments), "has no writes in any generation");
+    appendValue("unwanted");
+
+    checkFailure(runRestore("test", arguments), "has no writes in any generation");
+
+    assertThat(readHistory("test", "board/large")).doesNotContain("unwanted");
+  }
+
+  @Test
+  void reportsAnObjectThatHasChangedSinceAnInterruptedRunAndThenReplacesIt() {
+    checkSuccess(runRestore("test", "board/large", "--replace"));
+    reopenBatch();
+    appendValue("unwanted");
+
+    checkFailure(runRestore("test", "board/large", "--replace"), "an interrupted run");
+    checkSuccess(runRestore("test", "board/large", "--replace"));
+
+    assertThat(readHistory("test", "board/large")).doesNotContain("unwanted");
+  }
+
+  @Test
+  void keepsTheSalvageOfAGenerationThatAResumedRunHasNotInstalled() {
+    appendValue("second");
+    checkSuccess(runOnPrefix("test", "backup", "--backup-bucket", "s3://tenure/newer"));
+    checkSuccess(runRestore("test", "board/large", "--replace"));
+    reopenBatch();
+
+    Result result = run("restore-backup", "--backup-bucket", "s3://tenure/newer", "board/large");
+
+    checkFailure(result, "an interrupted run");
+    assertThat(listSalvagedSequences()).containsExactly(2L);
+  }
+
+  @Test
+  void recoversAnObjectWhoseDeletionEndsBeforeItsRelease() throws IOException {
+    claimObject(LARGE, 2, new Lease.Closure(1, 1, 1, Verdict.COMPLETE));
+    HttpServer admin =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    admin.createContext(
+        "/",
+        exchange -> {
+          eraseObject(LARGE, "delete");
+          exchange.sendResponseHeaders(404, -1);
+          exchange.close();
+        });
+    admin.start();
+    try {
+      String url = "http://127.0.0.1:" + admin.getAddress().getPort();
+
+      checkSuccess(runRestore("test", "board/large", "--replace", "--admin-url", url));
+    } finally {
+      admin.stop(0);
+    }
+  }
+
+  /** Leaves what a run does that is interrupted after its heads. */
+  private void reopenBatch() {
+    try (BucketSession session = openSession("test")) {
+      String key = session.listKeys(BatchStore.PREFIX).getFirst();
+      Bucket.Found stored = session.readKey(key).orElseThrow();
+      var finished = Json.decode(key, stored.body(), BatchRecord.class);
+      var committed =
+          new BatchRecord(finished.id(), finished.command(), 0, BatchRecord.State.COMMITTED);
+      session.writeKey(key, stored.etag(), Json.encode(committed));
+    }
   }
 
   @Test

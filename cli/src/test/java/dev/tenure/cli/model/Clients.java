@@ -82,14 +82,16 @@ final class Clients {
   }
 
   void sendWrite(ObjectModel object) {
+    sendWrite(
+        object,
+        world.drawElement(kinds),
+        world.drawElement(model.getObjects()),
+        world.drawNanos(100, 20_000) / 1_000_000);
+  }
+
+  void sendWrite(ObjectModel object, Write.Kind kind, ObjectModel target, long alarmDelayMillis) {
     String key = "request-" + requests.size();
-    String body =
-        "%s %s %s %d"
-            .formatted(
-                key,
-                world.drawElement(kinds),
-                world.drawElement(model.getObjects()).getId().name(),
-                world.drawNanos(100, 20_000) / 1_000_000);
+    String body = "%s %s %s %d".formatted(key, kind, target.getId().name(), alarmDelayMillis);
     requests.add(new KeyedRequest(object, key, body));
     sendKeyedRequest(requests.getLast(), 3);
   }

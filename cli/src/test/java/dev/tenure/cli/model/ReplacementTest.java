@@ -18,9 +18,33 @@ class ReplacementTest {
 
   @Test
   void replacesAnObjectWhoseOwnerKeepsItsClaim() {
+    runScenario(this::replaceObject);
+  }
 
+  @Test
+  void replacesAnObjectWhoseAlarmsKeepFiring() {
+    runScenario(this::replaceObjectWithAlarms);
+  }
+
+  private void replaceObjectWithAlarms() {
+    ObjectModel object = model.getObjects().getFirst();
+    String backupOption = " --backup-bucket " + Deployment.BACKUP_URL;
+    writeObject(object);
+    deployment.requireSuccess("backup" + backupOption);
+    for (long delayMillis = 0; delayMillis < 120_000; delayMillis += 400) {
+      clients.sendWrite(object, Write.Kind.ALARM, object, delayMillis);
+    }
+    deployment.coroutines.sleep(Duration.ofSeconds(5));
+
+    deployment.requireSuccess(
+        "restore-backup --replace --admin-url http://node:7012 " + object.getId() + backupOption);
+
+    assertThat(deployment.fleet.getBucket().listKeys("wakeups/-paused/")).isEmpty();
+  }
+
+  private void runScenario(Runnable scenario) {
     try (Coroutines coroutines = deployment.coroutines) {
-      CompletableFuture<Void> completion = coroutines.start(this::replaceObject);
+      CompletableFuture<Void> completion = coroutines.start(scenario);
       deployment.fleet.runUntil("the run has ended", completion::isDone, Duration.ofMinutes(10));
     }
   }

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.salvage.LogRepair;
 import dev.tenure.core.storage.history.WakeUpEntry;
+import dev.tenure.core.storage.history.WakeUpPause;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.objects.BucketAccess;
 import dev.tenure.simulation.port.BucketStore;
 import java.time.Duration;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -54,6 +57,25 @@ class WakeUpEntryTest {
     objects.runFor(Duration.ofSeconds(1100));
 
     assertThat(objects.readHead(FIRST).getLastPosition().sequence()).isEqualTo(sequence + 1);
+  }
+
+  @Test
+  void postponesAnAlarmUntilAnAbandonedPauseHasExpired() {
+    objects.runFor(Duration.ofSeconds(2850));
+    long sequence = objects.readHead(FIRST).getLastPosition().sequence();
+    var access = new BucketAccess(objects.fleet.getBucket());
+    access.<Boolean>await(
+        callback ->
+            new WakeUpPause(ObjectKey.of(FIRST))
+                .storeKey(access.store.getBucket(), new UUID(1, 1), () -> callback.accept(true)));
+
+    objects.runFor(Duration.ofMinutes(4));
+    assertThat(objects.findResidentOwner(FIRST)).isEmpty();
+    assertThat(objects.readHead(FIRST).getLastPosition().sequence()).isEqualTo(sequence);
+    objects.runFor(Duration.ofMinutes(4));
+
+    assertThat(objects.readHead(FIRST).getLastPosition().sequence()).isEqualTo(sequence + 1);
+    assertThat(objects.fleet.getBucket().listKeys(WakeUpEntry.PREFIX)).isEmpty();
   }
 
   @Test

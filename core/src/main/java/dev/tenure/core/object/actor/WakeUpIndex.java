@@ -63,6 +63,7 @@ final class WakeUpIndex {
 
   private final ExpiringMap<String, Boolean> failedKeys;
   private final Set<String> takenKeys = new LinkedHashSet<>();
+  private final PausedWakeUps pauses = new PausedWakeUps();
   private Cancellable scan = Cancellable.NONE;
   private ResidentFactory.@Nullable DeletionHandler deletionHandler;
   private boolean isStopped;
@@ -95,7 +96,17 @@ final class WakeUpIndex {
 
   private void listPage(String startAfter) {
     if (host.isActive()) {
-      scan = context.backgroundBucket().listPage(WakeUpEntry.PREFIX, startAfter, this::handlePage);
+      BucketClient bucket = context.backgroundBucket();
+      scan =
+          bucket.listPage(
+              WakeUpEntry.PREFIX,
+              startAfter,
+              page -> {
+                if (startAfter.isEmpty()) {
+                  pauses.updatePauses(page.entries(), bucket);
+                }
+                handlePage(page);
+              });
     } else {
       scheduleScan();
     }
@@ -169,7 +180,7 @@ final class WakeUpIndex {
           takenKeys.remove(key);
           slotRelease.complete(true);
         };
-    if (isStopped) {
+    if (isStopped || pauses.isPaused(objectKey)) {
       finish.run();
       return;
     }
