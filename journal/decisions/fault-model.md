@@ -19,6 +19,14 @@ Cost is no proof. Accepting the whole list was rejected, because most arguments 
 | Erased values stay in a damaged salvage segment of format 4 | Records are compressed together, so damage can change whose they appear to be. The same bytes can come from a segment with the erased object's values, and from one with the only copy of another object's confirmed writes. The first must be deleted, and the second kept. | Decoding despite the checksum is right for some damage, but nothing shows for which. Emptying the key destroys writes that an operator could still extract, or an intact segment after errors in transit. The answer could be fixed: the erasure had exited with 0, and now fails if the segment's index lists its object, as in format 4. |
 | An offline mirror is shown after a revocation | The client receives nothing in either run. | The token's expiry bounds it, and `loadsMirrors` gives up offline reads. |
 
+## Later attempts
+
+| Issue | Attempt | Result |
+|---|---|---|
+| A key applies again after the forced deletion of a lost head, or beside an unreadable tail | The tombstone gets the gap that a damaged chunk gives it. Built, and the repeat was refused. | Removed. A chunk's end has a time, and a lost head's has none, so the gap reaches the deletion. The name then refused every new key for a minute, and those without `Idempotency-Time` for 24 hours. `ForcedDeletionTest` and `DamagedSegmentTest` require that it works at once, and the first application's writes are erased anyway. |
+| A message applies again after a damaged chunk | None can work with today's messages. | A repeat and a first delivery have the same sender and position, and the record that told them apart is gone. Refusing the first is a loss. Dropping all that were sent before the deletion would be right, and needs the [send time](send-times-of-deleted-senders.md) that no message has. |
+| A mistaken deletion erases a browser's stored writes | Not built. | Until the recovery the tab sees the same as for a final deletion, so it cannot keep readable writes. It could keep them encrypted under a key that only the object's state, and so its backup, holds. That needs a new frame and a new format of the store, and leaves the ciphertext of every final deletion in browsers. |
+
 ## A cost or a policy, and no proof
 
 | Issue | Why it is not impossible | Where it is listed |
