@@ -10,6 +10,10 @@
 
 An `import` over a lost head had the second and the third bug too, by reading. It now looks the epochs up in the export, and refuses a later state that only a snapshot has.
 
+Another independent test found two more. `import` over a lost head destroyed a later state that an import or a recovery had stored, because it looked only at snapshots.
+It now uses the recovery's rule, except over an import that continued the same sequence. And the erasure limit of another cluster's backup, which covers every epoch before that
+cluster for an object that was created there, erased the salvage that `--replace` had just stored. Such a run now needs `--accept-loss`. Keeping those writes would need a limit for each branch.
+
 A later reading found that only a missing *next* piece was noticed, and a test confirmed it. No piece says that it is the first, so the record before each must now be in the salvage or the history.
 
 **Wrong guess.** The first fix salvaged everything after the point where the histories diverge. That included the backup's own chunks, which are uploaded first.

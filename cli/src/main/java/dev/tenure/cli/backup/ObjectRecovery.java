@@ -22,6 +22,7 @@ import dev.tenure.core.storage.history.CreationBatch.Installed;
 import dev.tenure.core.storage.history.CreationBatch.Occupant;
 import dev.tenure.core.storage.history.CreationBatch.Vacant;
 import dev.tenure.core.storage.history.CreationBatch.Written;
+import dev.tenure.core.storage.history.ErasureLimit;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadInstaller;
 import dev.tenure.core.storage.history.HeadInstaller.Target;
@@ -47,6 +48,7 @@ import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.node.common.OperatorException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -362,12 +364,42 @@ final class ObjectRecovery {
         replaced.findLostWrites(
             last -> findSurvivingPosition(source, new History(key, backedUp.manifest()), last));
     if (replacement != Replacement.WITH_LOSS
-        && filter.orElse(_ -> true).test(replaced.lastUnsalvageable())) {
+        && losesWrites(vacant, backedUp, replaced, filter.orElse(_ -> true))) {
       throw new BucketSession.HistoryException(
-          "has a later state in the cluster that salvage cannot keep, because its records are missing, purged, expired or imported; run 'tenure %s', or give it up with --replace --accept-loss"
+          "has a later state in the cluster that salvage cannot keep, because its records are missing, purged, expired or imported, or precede an erasure or the creation in the backup's cluster; run 'tenure %s', or give it up with --replace --accept-loss"
               .formatted(isDamaged ? "repair" : "export"));
     }
     return filter.orElse(Positions.selectAfter(end));
+  }
+
+  private boolean losesWrites(
+      Target vacant, Head backedUp, ReplacedHistory replaced, Predicate<Position> isLost) {
+    var history = new History(key, backedUp.manifest());
+    ErasureLimit newLimit =
+        backedUp.erasureLimit().mergeWith(PurgeMarks.getLimit(source.readLatestState(history)));
+    if (replaced.losesWrites(isLost, newLimit)) {
+      return true;
+    }
+    ErasureLimit limit = vacant.getHead().erasureLimit();
+    // A damaged head lacks erasures of its own, which the backup's limit rightly repeats.
+    if (vacant.status() instanceof HeadStatus.Damaged || limit.includes(newLimit)) {
+      return false;
+    }
+    Predicate<WriteRecord.Stamp> isErased =
+        write ->
+            newLimit.covers(write)
+                && !limit.covers(write)
+                && !history.isKnownToContain(write.position());
+    var findings = new HashSet<Boolean>();
+    target.<List<Boolean>>read(
+        callback ->
+            new SalvageStore(target.getStore())
+                .visitObjectRecords(
+                    key,
+                    records -> records.stream().map(WriteRecord::peekStamp).anyMatch(isErased),
+                    findings::add,
+                    callback));
+    return findings.contains(true);
   }
 
   /** The result is empty if that part of the history has expired. */

@@ -11,6 +11,7 @@ import dev.tenure.core.model.Verdict;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.storage.history.BatchRecord;
 import dev.tenure.core.storage.history.BatchStore;
+import dev.tenure.core.storage.history.ErasureLimit;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryConfig;
@@ -19,6 +20,7 @@ import dev.tenure.core.storage.history.Manifest;
 import dev.tenure.core.storage.history.ManifestWriter;
 import dev.tenure.core.storage.history.RestoreMarks;
 import dev.tenure.core.storage.history.SalvageStore;
+import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.OperationBatch;
@@ -28,10 +30,12 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -191,6 +195,46 @@ class ReplacedHistoryTest extends MessageFixtureTest {
       checkSuccess(run("repair", "board/large", "--accept-loss"));
     }
     assertThat(run("inspect", "board/large").output()).contains("second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void importsOverTheLostHeadOfAnImportUnlessThatIsLater(boolean isSameExport) throws IOException {
+    Path earlier = Files.writeString(directory.resolve("earlier"), run("export").output());
+    appendValue("second");
+    Path later = Files.writeString(directory.resolve("later"), run("export").output());
+    checkSuccess(runOnPrefix("imported", "import", later.toString()));
+    deleteKey("imported", HEAD_KEY);
+
+    Result result = runOnPrefix("imported", "import", (isSameExport ? later : earlier).toString());
+
+    if (isSameExport) {
+      checkSuccess(result);
+    } else {
+      checkFailure(result, "has a later state");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesABackupWhoseErasureLimitCoversTheReplacedWrites(boolean areAlreadySalvaged) {
+    writeToStandby(1);
+    try (BucketSession standby = openSession("standby")) {
+      var limit = ErasureLimit.ofDeletion(999_999);
+      StoredHead stored = standby.readHead(LARGE_KEY);
+      Head raised = stored.head().advance(stored.head().manifest(), 1).raiseErasureLimit(limit);
+      standby.writeKey(HEAD_KEY, stored.etag(), raised.encode(LARGE_KEY, UUID.randomUUID()));
+    }
+    String backupOption = "--backup-bucket=s3://tenure/standby-backup";
+    checkSuccess(runOnPrefix("standby", "backup", backupOption));
+    appendValue("second");
+    if (areAlreadySalvaged) {
+      checkSuccess(runRestore("test", "board/large", "--replace"));
+    }
+
+    checkFailure(run("restore-backup", backupOption, "board/large", "--replace"), "--accept-loss");
+
+    checkSuccess(run("restore-backup", backupOption, "board/large", "--replace", "--accept-loss"));
   }
 
   @Test

@@ -184,8 +184,12 @@ final class HistoryRemains {
         .orElse(Position.START);
   }
 
+  boolean isImported(long epoch) {
+    return importEpochs.contains(epoch);
+  }
+
   private boolean isImportedOrDeleted(long epoch) {
-    return importEpochs.contains(epoch) || epoch <= getBaseEpoch();
+    return isImported(epoch) || epoch <= getBaseEpoch();
   }
 
   /** Returns for each epoch the last sequence that is known not to be inside a restore. */

@@ -214,11 +214,11 @@ public final class ObjectImporter {
                       last ->
                           Optional.ofNullable(epochs.findSurvivingPosition(last, end.sequence())))
                   .orElse(Positions.selectAfter(end));
-          if (isLost.test(replaced.lastInSnapshot())) {
+          if (!replaced.isImportOfEnd() && replaced.losesWrites(isLost, source.erasureLimit())) {
             onFailure.accept(
                 new Failure<>(
                     Cause.CONFLICT,
-                    "is damaged, and has a later state that salvage cannot keep, because its records are missing, purged or expired; run 'tenure repair', or delete it with --force to replace it"));
+                    "is damaged, and has a later state that salvage cannot keep, because its records are missing, purged, expired or imported; run 'tenure repair', or delete it with --force to replace it"));
           } else {
             onSelected.accept(target, isLost);
           }

@@ -4,6 +4,7 @@ import static dev.tenure.core.storage.history.Positions.WRITE_ORDER;
 
 import dev.tenure.api.Position;
 import dev.tenure.core.storage.history.HeadInstaller.Target;
+import dev.tenure.core.storage.state.WriteRecord;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -19,14 +20,16 @@ import java.util.function.Predicate;
  *
  * @param end the last position of the replacement
  * @param lineage the last sequence of each epoch
- * @param lastInSnapshot the last write of the latest readable state that only a snapshot has
- * @param lastUnsalvageable like it, or a later one whose record is erased or imported
+ * @param lastUnsalvageable the last write of the latest readable state that only a snapshot has, or
+ *     whose record is erased or imported
+ * @param isImportOfEnd whether that write is of an import that continued {@code end}, or of an
+ *     unfinished one that may have
  */
 public record ReplacedHistory(
     Position end,
     NavigableMap<Long, Long> lineage,
-    Position lastInSnapshot,
-    Position lastUnsalvageable) {
+    Position lastUnsalvageable,
+    boolean isImportOfEnd) {
   /** Thread: the event loop. */
   public static void readHistory(
       HistoryStore store, Target target, Position end, Consumer<ReplacedHistory> callback) {
@@ -51,13 +54,24 @@ public record ReplacedHistory(
                   target.status() instanceof HeadStatus.Intact
                       ? target.getHead().manifest().getStart().position()
                       : Position.START);
-          callback.accept(
-              new ReplacedHistory(
-                  end,
-                  chain.lineage(),
-                  lastInSnapshot,
-                  Collections.max(unsalvageable, WRITE_ORDER)));
+          Position last = Collections.max(unsalvageable, WRITE_ORDER);
+          boolean isImportOfEnd =
+              remains.isImported(last.epoch())
+                  && SnapshotRef.getMark(start).sequence() == end.sequence()
+                  && (end.sequence() > 0 || last.epoch() > ownEpoch);
+          callback.accept(new ReplacedHistory(end, chain.lineage(), last, isImportOfEnd));
         });
+  }
+
+  /**
+   * Whether a write that {@code isLost} cannot be kept as salvage. The {@code newLimit} of another
+   * cluster's history erases epochs that it has never seen.
+   */
+  public boolean losesWrites(Predicate<Position> isLost, ErasureLimit newLimit) {
+    return isLost.test(lastUnsalvageable)
+        || lineage.entrySet().stream()
+            .map(entry -> new Position(entry.getKey(), entry.getValue()))
+            .anyMatch(last -> isLost.test(last) && newLimit.covers(new WriteRecord.Stamp(last, 0)));
   }
 
   /**
