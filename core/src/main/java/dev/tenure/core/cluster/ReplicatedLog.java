@@ -38,6 +38,9 @@ public interface ReplicatedLog {
   /** Whether the lease has expired or ended. No handler starts and no output leaves then (R3). */
   boolean isPaused();
 
+  /** Whether {@link #isPaused} is true, or was less than {@code durationNanos} ago. */
+  boolean wasPausedWithin(long durationNanos);
+
   /** Whether writes have an outage, or this node's lease or segment keeps failing. */
   boolean isBucketFailing();
 

@@ -123,8 +123,11 @@ public final class SessionTable {
     publisher.publishFrame(EncodedFrame.encode(Roster.createFrame(subject, info)), NO_CONNECTION);
   }
 
-  /** Returns the socket that the client of {@code standby} uses, if another gateway serves it. */
-  public @Nullable Session findPredecessor(Session standby) {
+  /**
+   * Returns the socket that the client of {@code standby} uses. Unless {@code includesAllGateways},
+   * another gateway must serve it, and be responsive.
+   */
+  public @Nullable Session findPredecessor(Session standby, boolean includesAllGateways) {
     return sessions.values().stream()
         .filter(
             session ->
@@ -133,8 +136,11 @@ public final class SessionTable {
                     && session.getPrincipal().name().equals(standby.getPrincipal().name())
                     && !session.isAwaitingActivation())
         .reduce((_, newer) -> newer)
-        .filter(session -> session.relay.isResponsive())
-        .filter(session -> !session.relay.getProcessId().equals(standby.relay.getProcessId()))
+        .filter(
+            session ->
+                includesAllGateways
+                    || (session.relay.isResponsive()
+                        && !session.relay.getProcessId().equals(standby.relay.getProcessId())))
         .orElse(null);
   }
 

@@ -11,6 +11,7 @@ import dev.tenure.core.port.Scheduler;
 import dev.tenure.wire.ByteWriter;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The node's log as one shard sees it. The records of one loop iteration form a batch, which
@@ -50,6 +51,7 @@ final class ShardLog implements ReplicatedLog {
   private long requestedBarrier;
   private boolean isFlushDeferred;
   private boolean isSpillFailing;
+  private @Nullable Long lastPausedNanos;
 
   ShardLog(IncarnationId incarnation, Scheduler scheduler, LogIntake intake, LogProgress progress) {
     this.incarnation = incarnation;
@@ -59,6 +61,9 @@ final class ShardLog implements ReplicatedLog {
   }
 
   void setProgress(LogProgress newProgress) {
+    if (isPaused()) {
+      lastPausedNanos = scheduler.getMonotonicNanos();
+    }
     progress = newProgress;
     if (progress.appendedBytes() - markedBytes > progress.minTargetBytes() / MARKS_PER_TARGET) {
       markedBytes = progress.appendedBytes();
@@ -111,6 +116,13 @@ final class ShardLog implements ReplicatedLog {
   @Override
   public boolean isPaused() {
     return intake.hasEnded() || scheduler.getMonotonicNanos() - progress.leaseExpiryNanos() >= 0;
+  }
+
+  @Override
+  public boolean wasPausedWithin(long durationNanos) {
+    return isPaused()
+        || (lastPausedNanos != null
+            && scheduler.getMonotonicNanos() - lastPausedNanos < durationNanos);
   }
 
   @Override

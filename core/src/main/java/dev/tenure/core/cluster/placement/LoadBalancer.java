@@ -303,12 +303,14 @@ public final class LoadBalancer {
             && candidates.stream().noneMatch(candidate -> candidate.report().isCongested());
     Stream<LoadReport> uneven =
         Stream.concat(filling.stream(), Stream.of(report).filter(_ -> fillState.hasExcess()));
+    // No object can follow its sockets then, and a pause (R3) would interrupt their moves.
+    boolean isOutage = context.leaseBucket().getWriteProgress().isOutage();
     SweepSchedule.Slice slice =
         sweeps.advance(
             uneven.map(LoadReport::incarnation).collect(Collectors.toSet()),
             report.groupCount(),
             departedTotal,
-            isTargetCongested ? 0 : pace);
+            isTargetCongested || isOutage ? 0 : pace);
     for (LoopBound<SocketMover> socketMover : socketMovers) {
       socketMover.send(
           mover -> {

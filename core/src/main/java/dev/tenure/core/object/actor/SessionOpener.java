@@ -1,6 +1,7 @@
 package dev.tenure.core.object.actor;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.object.turn.Effect;
 import dev.tenure.core.object.turn.HostWork;
 import dev.tenure.core.object.turn.OpenWork;
@@ -34,6 +35,12 @@ final class SessionOpener {
 
   /** The time for a frame to reach a client, with one retransmission. */
   private static final Duration HEDGE_DELAY = Duration.ofMillis(300);
+
+  /** A hedge that a pause (R3) has caused arrives within the libraries' longest backoff of 5 s. */
+  private static final Duration PAUSE_WINDOW = Duration.ofSeconds(10);
+
+  /** Gateways hold new sockets during a pause, and learn of its end with a keepalive of 0.5 s. */
+  private static final Duration HELD_SOCKET_DELAY = Duration.ofSeconds(1);
 
   private final Actor actor;
   private final Session session;
@@ -110,14 +117,33 @@ final class SessionOpener {
                 }
               };
           // A gateway of an earlier release forwards neither field.
-          boolean isHedge = hello.moveTicket() == 0 && hello.socketId() != 0;
-          Session predecessor = isHedge ? actor.getSessions().findPredecessor(session) : null;
-          if (predecessor == null) {
-            sendReady.run();
+          if (hello.moveTicket() == 0 && hello.socketId() != 0) {
+            admitHedge(actor, session, sendReady);
           } else {
-            probePredecessor(actor, predecessor, sendReady);
+            sendReady.run();
           }
         });
+  }
+
+  /** A pause of this node explains a hedge, so the first socket's gateway is not at fault then. */
+  private static void admitHedge(Actor actor, Session hedge, Runnable sendReady) {
+    if (hedge.isEnded() || actor.isStopping()) {
+      return;
+    }
+    ReplicatedLog log = actor.getOwned().getLog();
+    if (log.wasPausedWithin(HELD_SOCKET_DELAY.toNanos())) {
+      actor
+          .getScheduler()
+          .schedule(HEDGE_DELAY.toNanos(), () -> admitHedge(actor, hedge, sendReady));
+      return;
+    }
+    Session predecessor =
+        actor.getSessions().findPredecessor(hedge, log.wasPausedWithin(PAUSE_WINDOW.toNanos()));
+    if (predecessor == null) {
+      sendReady.run();
+    } else {
+      probePredecessor(actor, predecessor, sendReady);
+    }
   }
 
   /**
