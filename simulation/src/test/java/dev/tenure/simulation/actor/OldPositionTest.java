@@ -15,6 +15,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** In a bucket outage, a client presents a position that is older than the epoch table. */
 class OldPositionTest {
@@ -48,6 +50,21 @@ class OldPositionTest {
   @ExpectedFailure(message = "the client's Welcomes")
   void admitsAClientWithAnOldLastPosition() {
     checkIsAdmitted(oldPosition, List.of());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void refusesARequestWithAnOldLastPositionBeforeItsDeadline(int outageSeconds) {
+    fleet.runFor(Duration.ofSeconds(outageSeconds));
+    List<ObjectFleet.Answer> answers = fleet.submit(FIRST, "POST", "put b 1", null, oldPosition);
+    fleet.runFor(Duration.ofSeconds(outageSeconds == 0 ? 8 : 1));
+
+    assertThat(answers).extracting(ObjectFleet.Answer::status).containsExactly(503);
+
+    fleet.setUnavailablePrefix(null);
+    fleet.runFor(Duration.ofSeconds(20));
+    assertThat(fleet.request(FIRST, "GET", "get", null, oldPosition).position())
+        .isEqualTo(lastPosition);
   }
 
   private void checkIsAdmitted(Position position, List<ClientFrame.Mirror> mirrors) {

@@ -3,6 +3,7 @@ package dev.tenure.core.object.actor;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.memory.MemoryAccount;
+import dev.tenure.core.model.Pending;
 import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.monitoring.ObjectStatus;
 import dev.tenure.core.object.model.ActorConfig;
@@ -49,6 +50,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +66,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
 
   private static final int MAX_OPERATION_COUNT = 1024;
   private static final int MAX_HISTORY_READ_COUNT = 2;
+  private static final long OUTAGE_CHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final ActorHost host;
   private final OwnedObject owned;
@@ -475,8 +478,8 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
       admit(work, exchange);
       return;
     }
-    owned.findSurvivingPosition(
-        lastPosition,
+    var checked = new Pending<HistoryResult<Position>>();
+    checked.await(
         result -> {
           switch (result) {
             case HistoryResult.Success<Position>(Position surviving) -> {
@@ -496,6 +499,28 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
                     _ -> exchange.finish(new InvocationResult.Failed(failure.toError(), null)));
           }
         });
+    if (owned.isOlderThanEpochTable(lastPosition)) {
+      failInOutage(checked);
+    }
+    if (!checked.isComplete()) {
+      owned.findSurvivingPosition(lastPosition, checked::complete);
+    }
+  }
+
+  /** A request is not left to its deadline, after which its outcome would be unknown. */
+  private void failInOutage(Pending<HistoryResult<Position>> checked) {
+    if (checked.isComplete() || isStopping()) {
+      return;
+    }
+    if (owned.getLog().isBucketFailing()
+        && host.getContext().objectBucket().getReadProgress().isOutage()) {
+      String message =
+          "the last position of this request is older than the epoch table of %s, and cannot be checked until the bucket works again"
+              .formatted(owned.getId());
+      checked.complete(new HistoryResult.Failure<>(HistoryResult.Cause.UNREADABLE, message));
+    } else {
+      getScheduler().schedule(OUTAGE_CHECK_NANOS, () -> failInOutage(checked));
+    }
   }
 
   /** Times markers instead of requests, so a response that the application defers is no delay. */

@@ -265,6 +265,11 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
   }
 
   @Override
+  public boolean isOlderThanEpochTable(Position position) {
+    return getHistory().findSurvivingPosition(position) == null;
+  }
+
+  @Override
   public boolean isRecentPosition(Position position) {
     return position.sequence() == 0 || getHistory().isKnownToContain(position);
   }
