@@ -6,5 +6,5 @@
 - **Fix.** It refuses them only while every member that it has listed serves. The case took 3.7 s, and 8.9 s with the pause 0.5 s after readiness.
 - **Rejected.** Admitting hedges once other objects' sockets are admitted: on starved nodes objects start up to 20 s later, and a hedge that wins stays on the wrong node.
 - **Cost.** While a member is missing, a hedge may win on the wrong node. Not measured on 60 machines.
-- **Open.** A node that is silent only for its clients still counts as serving.
-- **Tests.** `SocketAdmissionTest.admitsHedgesForOtherObjectsOnlyWhileAPeerIsMissing`. Expected to fail: `admitsLateHedgesWhileAllPeersServe`.
+- **A node that is silent only for its clients** still counts as serving. Hedges are therefore now refused only while a held socket of this node has waited 1.5 s or more, which is the evidence that objects start slowly. An admitted hedge that waits is such a socket too. Not measured on 60 machines either.
+- **Tests.** `SocketAdmissionTest.admitsHedgesForOtherObjectsOnlyWhileAPeerIsMissing` and `admitsLateHedgesWhileAllPeersServe`.

@@ -8,5 +8,5 @@
   instead of 24.6, 26.2 and 16.
 - **Rejected.** A fixed limit of 3 or 5 s: on 60 starved machines a node served up to 8 s after its port opened, whereas its probe passed within 0.6 s.
 - **Cost.** A listing and a read each second while a node holds sockets and does not serve. A node whose check takes over 4 s loses its clients to other nodes.
-- **Open.** The hints include forwarded sockets. If only the writes of leases fail, on all nodes, those still wait up to 30 s.
-- **Tests.** `StartingNodeTest.endsTheHoldIfTheBucketStopsAnswering` and `endsTheHoldDuringAWriteOutage`, `SocketAdmissionTest`. Expected to fail: `doesNotHoldASocketWhoseObjectRunsOnAPeer`.
+- **Forwarded sockets.** The hints included them, so they waited although their objects ran on peers, for up to 30 s if only the writes of leases failed. The hints now also list the objects that ran on the node, and only those are held before it serves. Omitting the others altogether would delay most sockets behind a random balancer by up to 10 s. The file got an envelope with that change; a corrupt one had only cost time.
+- **Tests.** `StartingNodeTest.endsTheHoldIfTheBucketStopsAnswering` and `endsTheHoldDuringAWriteOutage`, `SocketAdmissionTest`. For forwarded sockets, `doesNotHoldASocketWhoseObjectRunsOnAPeer`.

@@ -111,7 +111,7 @@ public final class Node implements AdminBackend {
     journal = callOnLoop(() -> JournalLoader.start(logConfig, adapters.ports()));
     hints = SocketHints.load(adapters.dataDirectory().getSocketHintPath()).orElse(null);
     takeover =
-        hints == null
+        hints == null || !hints.hasLocalObjects()
             ? CompletableFuture.completedFuture(TakeoverCheck.Result.TAKEN_OVER)
             : detectTakeover(hints);
     try {

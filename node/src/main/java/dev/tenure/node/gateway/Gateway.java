@@ -1,8 +1,10 @@
 package dev.tenure.node.gateway;
 
+import dev.tenure.api.ObjectId;
 import dev.tenure.core.FleetSize;
 import dev.tenure.core.Readiness;
 import dev.tenure.core.memory.MemoryBudget;
+import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.port.EventRecorder;
 import dev.tenure.core.session.routing.Router;
 import dev.tenure.node.app.ApplicationJar;
@@ -24,6 +26,7 @@ import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -160,7 +164,18 @@ public final class Gateway implements AutoCloseable {
     context.admission.beginServing();
     pollFleetSize(fleetSize);
     context.shards.forEach(shard -> shard.loop.execute(shard::releaseHeldSockets));
-    hintWriter.start(hintPath, () -> SocketHints.encode(diskId, context.placement.listObjects()));
+    hintWriter.start(hintPath, () -> encodeHints(diskId));
+  }
+
+  /** Only an object's own shard can tell whether it runs on this node. */
+  private byte[] encodeHints(UUID diskId) {
+    List<ObjectId> objectIds = context.placement.listObjects();
+    var localIds = new ArrayList<ObjectId>();
+    objectIds.stream()
+        .collect(Collectors.groupingBy(id -> ObjectKey.of(id).getShardIndex(context.shards.size())))
+        .forEach(
+            (index, ids) -> localIds.addAll(context.shards.get(index).selectResident(ids).join()));
+    return SocketHints.encode(diskId, objectIds, localIds);
   }
 
   private void pollFleetSize(Supplier<FleetSize> fleetSize) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,16 @@ final class GatewayShard {
         Stream.of(true, false).map(socketsByUrgency::get).flatMap(List::stream).iterator(),
         WebSocketHandler::releaseHello,
         () -> {});
+  }
+
+  /** Returns those of {@code objectIds} that run on this shard. Any thread may call it. */
+  CompletableFuture<List<ObjectId>> selectResident(List<ObjectId> objectIds) {
+    return loop.startOperation(
+        onResult ->
+            onResult.accept(
+                objectIds.stream()
+                    .filter(id -> hasRouter() && getRouter().isResident(id))
+                    .toList()));
   }
 
   boolean hasRouter() {

@@ -9,13 +9,15 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what a starting node does with a new WebSocket. A client waits here only if no other node
  * can serve its object sooner: that object had sockets on the previous process, and no node has
- * taken over from that process. See journal/decisions/starting-under-load.md.
+ * taken over from that process. Until this node serves, that process must also have run it. See
+ * journal/decisions/starting-under-load.md.
  *
  * <p>Thread: any.
  */
@@ -62,6 +64,7 @@ final class SocketAdmission {
   private volatile long holdDeadlineNanos;
   private volatile long lastRenewalNanos;
   private volatile long lastReturnNanos;
+  private volatile long hedgeRefusalEndNanos;
   private long servingSinceNanos;
   private long maxListedCount;
   private volatile boolean isServing;
@@ -73,6 +76,7 @@ final class SocketAdmission {
     this.hints = hints;
     this.nanoClock = nanoClock;
     holdDeadlineNanos = nanoClock.getAsLong();
+    hedgeRefusalEndNanos = holdDeadlineNanos;
   }
 
   /** No other node has taken over from the previous process. */
@@ -150,6 +154,8 @@ final class SocketAdmission {
     boolean mayWait = isFramed && !isMove && isHolding();
     if (isFramed && !isServing && !mayWait) {
       return Decision.REFUSE;
+    } else if (mayWait && !isServing && (hints == null || !hints.isLocalObject(objectId))) {
+      return Decision.DELAY;
     } else if (isMove
         || recordOwnSocket(objectId)
         || ((admitsOtherObjects || !mayWait) && slowStart.tryAdmitSocket())) {
@@ -165,12 +171,22 @@ final class SocketAdmission {
         : HostError.of(ErrorCode.UNAVAILABLE, "not ready: the node is starting; use another");
   }
 
+  /** A held socket has waited for a further {@link SocketHold#PONG_INTERVAL_MILLIS}. */
+  void recordWaitingSocket() {
+    hedgeRefusalEndNanos =
+        nanoClock.getAsLong() + TimeUnit.MILLISECONDS.toNanos(2 * SocketHold.PONG_INTERVAL_MILLIS);
+  }
+
   /**
-   * A hedge would get Ready before its primary socket's Welcome, and then stay here. While a peer
-   * is missing, the primary socket may be on that peer, so the hedge is admitted.
+   * While sockets wait for their objects here, they do on other nodes too. A hedge would then get
+   * Ready before its primary socket's Welcome, and stay here. While a peer is missing, the primary
+   * socket may be on that peer, so the hedge is admitted.
    */
   boolean isMisplacedHedge(ObjectId objectId, ClientFrame.Hello hello) {
-    return hello.isStandby() && !isPeerMissing && !isOwnObject(objectId);
+    return hello.isStandby()
+        && nanoClock.getAsLong() - hedgeRefusalEndNanos < 0
+        && !isPeerMissing
+        && !isOwnObject(objectId);
   }
 
   /** The delay grows with the client's {@code attemptNumber}, which also counts its hedges. */

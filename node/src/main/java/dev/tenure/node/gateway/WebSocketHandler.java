@@ -353,6 +353,7 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
     if (current.isEnded() || isEnding()) {
       hold = null;
     } else if (admission.isHolding() || (isHelloHeld() && admission.isServing())) {
+      admission.recordWaitingSocket();
       current.sendPong();
       schedulePong(current);
     } else if (isHelloHeld()) {

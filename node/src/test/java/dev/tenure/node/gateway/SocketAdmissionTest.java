@@ -6,12 +6,12 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.FleetSize;
 import dev.tenure.node.gateway.SocketAdmission.Decision;
-import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.ClientFrame;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -24,6 +24,7 @@ final class SocketAdmissionTest {
   private static final List<ObjectId> OWN_IDS =
       IntStream.range(0, 1000).mapToObj(index -> new ObjectId("board", "own" + index)).toList();
   private static final ObjectId OTHER_ID = new ObjectId("board", "other");
+  private static final ObjectId FORWARDED_ID = new ObjectId("board", "forwarded");
   private static final ClientFrame.Hello HEDGE =
       new ClientFrame.Hello(
           "library", "", Position.START, 0, 0, List.of(), "", true, true, 0, true, 1, false);
@@ -35,7 +36,12 @@ final class SocketAdmissionTest {
   @BeforeEach
   void createAdmission(@TempDir Path directory) throws IOException {
     hintPath =
-        Files.write(directory.resolve("hints"), SocketHints.encode(UUID.randomUUID(), OWN_IDS));
+        Files.write(
+            directory.resolve("hints"),
+            SocketHints.encode(
+                UUID.randomUUID(),
+                Stream.concat(OWN_IDS.stream(), Stream.of(FORWARDED_ID)).toList(),
+                OWN_IDS));
     admission =
         new SocketAdmission(
             new SlowStart(), SocketHints.load(hintPath).orElseThrow(), () -> nowNanos);
@@ -128,6 +134,7 @@ final class SocketAdmissionTest {
     admission.beginHolding();
     admission.beginServing();
     nowNanos += SocketAdmission.CLIENT_TIMEOUT.toNanos();
+    admission.recordWaitingSocket();
 
     admission.updateFleetSize(new FleetSize(60, 60));
     assertThat(admission.isMisplacedHedge(OTHER_ID, HEDGE)).isTrue();
@@ -139,10 +146,10 @@ final class SocketAdmissionTest {
 
   /** The primary socket's node is silent for its clients, but still answers its peers. */
   @Test
-  @ExpectedFailure(message = "the refusal of a hedge after 25 s")
   void admitsLateHedgesWhileAllPeersServe() {
     admission.beginHolding();
     admission.beginServing();
+    admission.recordWaitingSocket();
     nowNanos += Duration.ofSeconds(25).toNanos();
     admission.updateFleetSize(new FleetSize(3, 3));
 
@@ -173,7 +180,24 @@ final class SocketAdmissionTest {
   }
 
   @Test
-  void ignoresTruncatedHints() throws IOException {
-    assertThat(SocketHints.load(Files.write(hintPath, new byte[5]))).isEmpty();
+  void holdsAForwardedSocketOnlyOnceItServes() {
+    admission.beginHolding();
+    assertThat(decideSocket(FORWARDED_ID)).isEqualTo(Decision.DELAY);
+
+    admission.beginServing();
+    assertThat(decideSocket(FORWARDED_ID)).isEqualTo(Decision.HOLD);
+  }
+
+  @Test
+  void ignoresTruncatedAndCorruptHints() throws IOException {
+    byte[] intact = SocketHints.encode(UUID.randomUUID(), List.of(OTHER_ID), List.of(OTHER_ID));
+    assertThat(SocketHints.load(Files.write(hintPath, intact))).isPresent();
+
+    for (int index = 0; index < intact.length; index++) {
+      byte[] corrupt = intact.clone();
+      corrupt[index] ^= 1;
+      assertThat(SocketHints.load(Files.write(hintPath, corrupt))).isEmpty();
+      assertThat(SocketHints.load(Files.write(hintPath, Arrays.copyOf(intact, index)))).isEmpty();
+    }
   }
 }

@@ -137,13 +137,16 @@ public final class Router {
     contexts.forEach(shard -> shard.connectShards(contexts));
   }
 
+  /** Whether the object runs on this shard. */
+  public boolean isResident(ObjectId objectId) {
+    return context.directory.findResident(objectId) != null;
+  }
+
   private boolean admitSession(SessionRequest request) {
     long moveTicket = request.hello() == null ? 0 : request.hello().moveTicket();
     return moveTicket == 0
         || context.socketMover.admitSocket(
-            request.objectId(),
-            moveTicket,
-            context.directory.findResident(request.objectId()) != null);
+            request.objectId(), moveTicket, isResident(request.objectId()));
   }
 
   /** {@code utilization} is the busy share, from 0 to 1, of the CPUs that the node can use. */

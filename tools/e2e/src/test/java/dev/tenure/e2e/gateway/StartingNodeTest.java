@@ -7,7 +7,7 @@ import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
 import dev.tenure.harness.cluster.Polling;
-import dev.tenure.testing.ExpectedFailure;
+import dev.tenure.node.gateway.SocketHints;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.ServerFrame;
@@ -139,7 +139,6 @@ final class StartingNodeTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the upgrade status for a peer's object")
   void doesNotHoldASocketWhoseObjectRunsOnAPeer() throws IOException {
     try (LocalCluster cluster = startCluster(3);
         RawConnection first = RawConnection.openSession(cluster.getNodes().getLast(), TARGET, "")) {
@@ -193,9 +192,9 @@ final class StartingNodeTest {
     try (RawConnection socket = RawConnection.openSession(node, TARGET, "")) {
       socket.readFrame(ServerFrame.Welcome.class);
       Polling.waitUntil(
-          "the hints have the disk id and one object",
+          "the hints have an object",
           TIMEOUT,
-          () -> node.getDataDirectory().resolve("socket-hints").toFile().length() == 24);
+          () -> SocketHints.load(node.getDataDirectory().resolve("socket-hints")).isPresent());
       beforeKill.run();
       node.kill();
     }
