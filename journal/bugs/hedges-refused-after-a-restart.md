@@ -7,4 +7,5 @@
 - **Rejected.** Admitting hedges once other objects' sockets are admitted: on starved nodes objects start up to 20 s later, and a hedge that wins stays on the wrong node.
 - **Cost.** While a member is missing, a hedge may win on the wrong node. Not measured on 60 machines.
 - **A node that is silent only for its clients** still counts as serving. Hedges are therefore now refused only while a held socket of this node has waited 1.5 s or more, which is the evidence that objects start slowly. An admitted hedge that waits is such a socket too. Not measured on 60 machines either.
+- **Other standbys** were refused too, as an independent test found: `readMirror` at a position took 21 s after a restart. A standby is now admitted if its object has another held socket on this node.
 - **Tests.** `SocketAdmissionTest.admitsHedgesForOtherObjectsOnlyWhileAPeerIsMissing` and `admitsLateHedgesWhileAllPeersServe`.

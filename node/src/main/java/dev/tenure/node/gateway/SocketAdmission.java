@@ -61,6 +61,10 @@ final class SocketAdmission {
   private final @Nullable SocketHints hints;
   private final LongSupplier nanoClock;
   private final Set<Integer> returnedIndexes = ConcurrentHashMap.newKeySet();
+
+  /** The objects with a held socket that is no standby, until the hold ends. */
+  private final Set<ObjectId> heldIds = ConcurrentHashMap.newKeySet();
+
   private volatile long holdDeadlineNanos;
   private volatile long lastRenewalNanos;
   private volatile long lastReturnNanos;
@@ -123,6 +127,9 @@ final class SocketAdmission {
     // A failed peer is no longer listed once its log is drained.
     maxListedCount = Math.max(maxListedCount, fleet.listedCount());
     isPeerMissing = fleet.servingCount() < maxListedCount;
+    if (!isHolding()) {
+      heldIds.clear();
+    }
     return !admitsOtherObjects;
   }
 
@@ -171,6 +178,13 @@ final class SocketAdmission {
         : HostError.of(ErrorCode.UNAVAILABLE, "not ready: the node is starting; use another");
   }
 
+  /** A later standby of this object may check a position, or carry a Refresh for that socket. */
+  void recordHeldSocket(ObjectId objectId, ClientFrame.Hello hello) {
+    if (!hello.isStandby()) {
+      heldIds.add(objectId);
+    }
+  }
+
   /** A held socket has waited for a further {@link SocketHold#PONG_INTERVAL_MILLIS}. */
   void recordWaitingSocket() {
     hedgeRefusalEndNanos =
@@ -186,7 +200,8 @@ final class SocketAdmission {
     return hello.isStandby()
         && nanoClock.getAsLong() - hedgeRefusalEndNanos < 0
         && !isPeerMissing
-        && !isOwnObject(objectId);
+        && !isOwnObject(objectId)
+        && !heldIds.contains(objectId);
   }
 
   /** The delay grows with the client's {@code attemptNumber}, which also counts its hedges. */

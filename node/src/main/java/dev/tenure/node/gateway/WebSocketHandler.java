@@ -306,6 +306,7 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
     }
     if (decision == SocketAdmission.Decision.HOLD) {
       connection.context.events.recordEvent("socket_held_at_start");
+      admission.recordHeldSocket(objectId, hello);
       hold = new SocketHold(writer, hello, admission.isServing());
       schedulePong(hold);
     }

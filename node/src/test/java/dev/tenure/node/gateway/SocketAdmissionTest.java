@@ -159,6 +159,20 @@ final class SocketAdmissionTest {
   }
 
   @Test
+  void admitsAStandbyBesideASocketOfItsObject() {
+    admission.beginHolding();
+    admission.beginServing();
+    admission.recordWaitingSocket();
+    admission.recordHeldSocket(OTHER_ID, HEDGE);
+    assertThat(admission.isMisplacedHedge(OTHER_ID, HEDGE)).isTrue();
+
+    admission.recordHeldSocket(
+        OTHER_ID, new ClientFrame.Hello("library", "", Position.START, 0, 0, List.of()));
+
+    assertThat(admission.isMisplacedHedge(OTHER_ID, HEDGE)).isFalse();
+  }
+
+  @Test
   void onlyNodeAdmitsOtherSocketsAtOnce() {
     admission.beginHolding();
     admission.beginServing();
