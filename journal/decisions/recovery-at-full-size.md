@@ -85,6 +85,32 @@ The other boards' median rose from 12 to about 120 ms, because 24,000 sockets we
 
 **After an outage,** the log closes within a second, and the boards run 3 to 5 s later. Clients that were refused wait 2 s, and the states compete with the backlog. Which matters more was not measured.
 
+## After the fix of the heirs, on 56625e97
+
+The same script ran once more, on worse machines: the host took 12 to 18% of the nodes' CPU, 40 to 54% of several nodes', and up to 55% of the bucket's. Without a fault, the median second had a p99 of 220 to 400 ms, and single writes took 2 to 10 s.
+66.9 million writes were confirmed, none failed, and every board was read back. `verify` then passed for all 52,020 objects in 79 s, and `losses` listed none.
+
+| | a48b3a4d | 56625e97 |
+|---|---|---|
+| Zone: boards that needed a claim before they started | 4,382 | 13 |
+| Zone: first finish of an heir, after the cut | 5 s | about 20 s |
+| Zone: slowest write; that of the median generator | 17 s; not recorded | 24 s; 11 s |
+| Restart: slowest write | 42 s | 43 s, and 59 s in the following minute |
+| The lost node's boards, from the outage's end | 5.0 s | about 4 s for 94% of them |
+
+So the claims are gone, but **this run shows no gain in the slowest write.** The owners with the slowest writes of the whole run were mostly those with the most stolen CPU, and the last writes before the cut already took up to 15 s.
+Boards started on all heirs alike until 19 s after the cut, whatever their CPU, which suggests that their clients came late. That was not traced.
+
+## On one machine
+
+46428a54 against e69fbf83, alternately, with three benchmarks at once, 50 to 90 s of warm-up, and much stolen CPU. The first old run did not finish. These are too noisy to show a gain for the zone.
+
+| Slowest write, s | Before | After |
+|---|---|---|
+| `scaled-restart` | 73, 117 | 21, 64, 56 |
+| `scaled-zone-loss` | 19, 35 | 4.8, 28, 31 |
+| `failover` | 12.5, 8.2, 4.3, 7.0, 4.7 | 2.5, 0.9, 1.3, 1.5, 6.3, 0.5 |
+
 ## Steady state
 
 `bin/benchmark whiteboard-partitioned --warm-up 60s --duration 45s`, alternately on one machine with new seeds. 4594fec7 has the limiter, the images and the socket hints, but not the bound on turns.
