@@ -518,6 +518,7 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
     if (getReadiness() == Readiness.READY) {
       endPhase(StartPhase.PEER_CHECK);
     }
+    balancer.tick();
     loaded.copies().tick();
     shards.reportProgress();
     shards.setFormerMembers(listFormerMembers());

@@ -11,6 +11,7 @@ import dev.tenure.simulation.fleet.Fleet;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketFaults;
 import dev.tenure.simulation.port.FrameFaults;
+import dev.tenure.simulation.port.World;
 import dev.tenure.simulation.workload.Ledger;
 import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
@@ -129,12 +130,43 @@ class PartialFailureScenarioTest {
                 assertThat(result.excessWithdrawalCount()).as("the repeated withdrawals").isZero());
   }
 
-  /** About one seed in 50 fails. */
+  /** About one seed in 75 fails. */
   @Test
   @Tag("long")
   @ExpectedFailure(message = "the longest wait")
   void servesEveryClientWhileANodeIsAHundredTimesSlower() {
     assertThatAllAreServed(streamResults(LastingFault.SLOW_CPU, 5 * MAX_SEED_COUNT));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void starvedNodeCreatesObjectsOnlyIfAllAreStarved(boolean areAllStarved) {
+    var cluster = SimulatedCluster.startNodes(3, SEED);
+    SimulatedNode node = cluster.getNodes().getFirst();
+    // Its heartbeats continue, so it is not revoked.
+    for (SimulatedNode starved : areAllStarved ? cluster.getNodes() : List.of(node)) {
+      starved.getBucketFaults().hasS3Latency = true;
+      schedulePauses(cluster, starved);
+    }
+    cluster.runFor(Duration.ofSeconds(5));
+    node.getTraffic().resetCounts();
+
+    for (int index = 0; index < 12; index++) {
+      cluster.connectSocket(Ledger.getObjectId(index)).getClient().setNodeFilter(node::equals);
+    }
+    cluster.runFor(Duration.ofSeconds(8));
+
+    assertThat(cluster.getEventCount("object_claimed")).isEqualTo(12);
+    assertThat(node.getTraffic().getBucketRequestCounts().getOrDefault("LIST history", 0L))
+        .isEqualTo(areAllStarved ? 12 : 0);
+  }
+
+  /** Lets the process run for 10 ms in every 400 ms. */
+  private static void schedulePauses(SimulatedCluster cluster, SimulatedNode node) {
+    Runnable resume = node.suspend(false);
+    World world = cluster.getFleet().getWorld();
+    world.schedule(Duration.ofMillis(390).toNanos(), resume);
+    world.schedule(Duration.ofMillis(400).toNanos(), () -> schedulePauses(cluster, node));
   }
 
   private static void assertThatAllAreServed(Stream<FaultResult> results) {

@@ -55,6 +55,7 @@ public final class LoadBalancer {
   private final ImbalanceDetector idlePeerDetector;
   private final SweepSchedule sweeps = new SweepSchedule();
   private final ReturnSchedule returns;
+  private final StarvationDetector starvation;
 
   /** Accepted load that the moving averages of the objects do not show yet. */
   private final ExpiringMap<ObjectId, Long> recentLoads;
@@ -77,6 +78,7 @@ public final class LoadBalancer {
   private double bucketPace = 1;
 
   private boolean isLeaving;
+  private volatile boolean isStarved;
 
   public LoadBalancer(
       ClusterContext context,
@@ -91,6 +93,7 @@ public final class LoadBalancer {
         new LoadReport.Deployment(
             context.config().applicationVersion(), context.scheduler().getWallMillis());
     exchange = new LoadExchange(context, membership::getActiveMembers);
+    starvation = new StarvationDetector(context.getNowNanos());
     returns = new ReturnSchedule(config);
     overloadDetector = new ImbalanceDetector(config);
     idlePeerDetector = new ImbalanceDetector(config);
@@ -127,6 +130,22 @@ public final class LoadBalancer {
     if (incarnation != null) {
       publishReport(incarnation, false, false, false, 0);
     }
+  }
+
+  public void tick() {
+    starvation.recordTick(context.getNowNanos());
+    isStarved = starvation.isStarved() && areMostPeersUncongested();
+  }
+
+  private boolean areMostPeersUncongested() {
+    long count =
+        exchange.listCandidates().stream().filter(each -> !each.report().isCongested()).count();
+    return 2 * count > exchange.listPeers().size();
+  }
+
+  /** Whether this process lacks the CPU, and most others do not. Any thread may call it. */
+  boolean isStarved() {
+    return isStarved;
   }
 
   public PlacementStatus getStatus() {
@@ -347,9 +366,10 @@ public final class LoadBalancer {
             local,
             reportSequence++,
             isAccepting && !isLeaving,
-            isOverloaded,
-            isOverloaded && (congestedShare > MIN_SATURATED_SHARE || hasExcessObjects()),
-            isCongested,
+            isStarved || isOverloaded,
+            isStarved
+                || (isOverloaded && (congestedShare > MIN_SATURATED_SHARE || hasExcessObjects())),
+            isStarved || isCongested,
             fillState.isFilling() && !isLeaving,
             Math.round(localLoad),
             Math.round(cappedLoad),

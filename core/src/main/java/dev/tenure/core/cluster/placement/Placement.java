@@ -116,10 +116,11 @@ public final class Placement {
   }
 
   public boolean isLocallySaturated() {
-    return context.cluster().getMembers().stream()
-        .filter(this::isOnLocalDisk)
-        .map(balancer.getExchange()::findReport)
-        .anyMatch(report -> report != null && report.isSaturated());
+    return balancer.isStarved()
+        || context.cluster().getMembers().stream()
+            .filter(this::isOnLocalDisk)
+            .map(balancer.getExchange()::findReport)
+            .anyMatch(report -> report != null && report.isSaturated());
   }
 
   /** Whether {@code member} runs on this node's disk: this incarnation, or an earlier one. */
@@ -161,6 +162,7 @@ public final class Placement {
 
   private boolean isOverloaded(Member member) {
     LoadReport report = balancer.getExchange().findReport(member);
-    return report != null && report.isOverloaded();
+    return (report != null && report.isOverloaded())
+        || (balancer.isStarved() && isOnLocalDisk(member));
   }
 }
