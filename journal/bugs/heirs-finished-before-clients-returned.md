@@ -18,7 +18,7 @@ The simulation had missed it, because its clients noticed a lost node at once.
 | All logs together, and inheriting during the claims | 58 | 1,512 | 0.8 s; 0.6 s | 3.3 s |
 | That, and all shards together | 17 | 1,565 | 0.8 s; 0.6 s | 6.3 s |
 
-The slowest write is a single sample, and was not traced.
+The slowest write was an error of that workload, whose clients stayed at a lost node although an earlier write was pending. Without it, the slowest took 5.5 s before and 3.6 s after, and 535 and 21 boards were claimed first.
 
 **Cost.** While clients keep returning, the drain of each log waits for the full 16 s more often, and with it the alarms of objects without a request.
 

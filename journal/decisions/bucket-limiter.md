@@ -37,7 +37,7 @@ An outage of 60 s drew 85 to 133 MB, against 7,600 to 10,000 MB before and about
 
 - **A lasting delay is not the store's latency.** The first version (7e6e35f7) reset the base latency after three slow rounds at the minimal window.
   In a restart the base rose from 27 to 573 ms, windows reached 1,794, and 7,169 requests timed out. Without any reset (57e47539) none timed out, but a store that
-  became 400 ms slower completed 316 activations instead of over 3,000. It now takes 2 s and 8 rounds at twice the target.
+  became 400 ms slower completed 316 activations instead of over 3,000. It now takes 8 rounds, and 2 s at twice the target or [6 s above it](../bugs/limiter-yielded-to-constant-delay-and-throttling.md).
 - **One background request at a time is not little.** With chunks it took about a third of a node's bytes in a recovery. Pacing it by cost changed a zone's median from 1.4 and 1.6 s
   to 0.9 and 1.3 s, and its slowest write from 5.1 and 6.6 s to 5.8 and 6.0 s (two seeds).
 - **Trailing claims must not yield for long.** On 60 nodes with a slow store they ran at 5 a second for each node, and the next fault found the heirs unfinished. They now have the foreground's target.
@@ -48,4 +48,4 @@ An outage of 60 s drew 85 to 133 MB, against 7,600 to 10,000 MB before and about
 
 ## Not solved
 
-Delay on the node's own network counts as the store's. A store that becomes 150 to 300 ms slower holds a node at 80 units a second for up to a minute.
+Delay on the node's own network counts as the store's. [A burst of large loads](../bugs/small-loads-wait-behind-a-burst.md) delays the first small ones.

@@ -518,6 +518,10 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
     if (getReadiness() == Readiness.READY) {
       endPhase(StartPhase.PEER_CHECK);
     }
+    if (leaving) {
+      // Each move and release waits for a witness, which is background work.
+      context.cleanupBucket().expediteBackground();
+    }
     balancer.tick();
     loaded.copies().tick();
     shards.reportProgress();

@@ -89,6 +89,32 @@ class BacklogScenarioTest {
   }
 
   @Test
+  void oneNodeRecoversTheBacklog() {
+    checkSingleRecovery(Duration.ofSeconds(1));
+  }
+
+  @Test
+  @ExpectedFailure(message = "the recoveries")
+  void oneNodeRecoversTheBacklogIfAnUploadTakesSixSeconds() {
+    checkSingleRecovery(Duration.ofSeconds(6));
+  }
+
+  private void checkSingleRecovery(Duration requestDuration) {
+    writeBacklog();
+    cluster.crashNodeAndWipeDisk(owner);
+    cluster.endBucketOutage();
+    cluster.waitUntil("some parts", () -> cluster.getEventCount("seal_transfer_paused") > 6);
+    assertThat(cluster.getEventCount("recovery_started")).isOne();
+
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.getBucketFaults().addedOneWayNanos = requestDuration.toNanos() / 2;
+    }
+    cluster.runFor(Duration.ofSeconds(8));
+
+    assertThat(cluster.getEventCount("recovery_started")).as("the recoveries").isOne();
+  }
+
+  @Test
   void recoveryIndexesTheBacklogOnDisksThatItHasFilled() {
     recoverBacklogWithFreeSpace(15L * FILE_BYTES);
   }

@@ -15,6 +15,7 @@ import dev.tenure.simulation.port.SimulatedBucket;
 import dev.tenure.simulation.port.SimulatedProcess;
 import dev.tenure.simulation.port.TrafficCounts;
 import dev.tenure.simulation.port.World;
+import dev.tenure.testing.ExpectedFailure;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -132,6 +133,19 @@ class RequestLimiterTest {
   }
 
   @Test
+  @ExpectedFailure(message = "the time of the small requests")
+  void letsSmallRequestsPassABurstOfLargeOnes() {
+    Node node = startNodesOnLimitedStore(1).getFirst();
+    node.startReads(Priority.FOREGROUND, 1000, STATE_BYTES);
+    runFor(Duration.ofMillis(100));
+
+    // The initial window alone is 0.6 s of this store's capacity.
+    assertThat(measureTime(node.startReads(Priority.FOREGROUND, 5, 0), 5))
+        .as("the time of the small requests")
+        .isLessThan(Duration.ofSeconds(1));
+  }
+
+  @Test
   void triesAnotherClientsWriteWhileOnlySomeKeysFail() {
     var node = new Node();
     node.faults.unavailablePrefix = "leases/";
@@ -207,11 +221,12 @@ class RequestLimiterTest {
         .isLessThan(roundTrip);
   }
 
-  @Test
-  void regainsItsConcurrencyAfterTheStoreHasBecomeSlower() {
+  @ParameterizedTest
+  @ValueSource(ints = {125, 250})
+  void regainsItsConcurrencyAfterTheStoreHasBecomeSlower(int oneWayMillis) {
     var node = new Node();
     measureTime(node.startReads(Priority.FOREGROUND, 100, 0), 100);
-    node.faults.addedOneWayNanos = Duration.ofMillis(250).toNanos();
+    node.faults.addedOneWayNanos = Duration.ofMillis(oneWayMillis).toNanos();
     AtomicInteger answerCount = node.startReads(Priority.FOREGROUND, 20_000, 0);
     runFor(Duration.ofSeconds(10));
     answerCount.set(0);
@@ -219,6 +234,7 @@ class RequestLimiterTest {
     runFor(Duration.ofSeconds(5));
 
     assertThat(answerCount.get()).isGreaterThan(7 * RequestLimiter.MAX_IN_FLIGHT_COUNT);
+
     assertThat(node.client.getReadProgress().isOutage()).isFalse();
   }
 
@@ -285,6 +301,19 @@ class RequestLimiterTest {
           assertThat(other.client.getReadProgress().isOutage()).isFalse();
           return storedCount.get() >= 900;
         });
+  }
+
+  @Test
+  void keepsItsWindowIfAFixedShareIsThrottled() {
+    var node = new Node();
+    node.faults.slowDownRate = 0.2;
+    AtomicInteger storedCount = node.startWrites(Priority.FOREGROUND, 20_000);
+    runFor(Duration.ofSeconds(10));
+    storedCount.set(0);
+
+    runFor(Duration.ofSeconds(20));
+
+    assertThat(storedCount.get()).isGreaterThan(4000);
   }
 
   @Test

@@ -19,6 +19,12 @@ final class CongestionWindow {
   /** Without congestion for this long, the store counts as idle. */
   private static final long BURST_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /**
+   * The part of the minimal window that the store may throttle. A share that does not fall with the
+   * load, as with another tenant, thus leaves a window in inverse proportion to it.
+   */
+  private static final double TOLERATED_THROTTLED_FRACTION = 0.6;
+
   private static final int ROUND_INCREMENT = 2;
   private static final int MAX_GROWTH_COST = 16;
   private static final int MAX_SIZE = 1 << 16;
@@ -127,7 +133,10 @@ final class CongestionWindow {
         Math.clamp((round.baseNanos() + settings.targetDelayNanos()) / latencyNanos, 0.5, 1);
     double effectiveSize = Math.min(size, Math.max(peakUsedSize, getRestartSize()));
     if (round.throttledShare() > 0) {
-      return effectiveSize * Math.min(factor, 1 - round.throttledShare() / 2);
+      double toleratedSize =
+          TOLERATED_THROTTLED_FRACTION * settings.minSize() / round.throttledShare();
+      double shareSize = Math.max(effectiveSize * (1 - round.throttledShare() / 2), toleratedSize);
+      return factor < 1 ? Math.min(shareSize, effectiveSize * factor) : shareSize;
     }
     return Math.max(
         effectiveSize * factor + (peakUsedSize >= size ? ROUND_INCREMENT : 0),

@@ -28,10 +28,14 @@ final class DelayEstimator {
   /** The allowance for a larger body is so uncertain that it may hide a queue. */
   private static final int MAX_SMALL_BODY_COST = 4;
 
-  /** Twice the highest target of a window. */
-  private static final long MIN_SLOW_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+  /** The highest target of a window. */
+  private static final long MIN_SLOW_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
   private static final long MIN_SLOW_DURATION_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** The same below twice the target, where a full store's queue can stay for some seconds. */
+  private static final long MIN_SLIGHTLY_SLOW_DURATION_NANOS = TimeUnit.SECONDS.toNanos(6);
+
   private static final int MIN_SLOW_ROUND_COUNT = 8;
 
   private static final long MAX_JITTER_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
@@ -104,8 +108,11 @@ final class DelayEstimator {
       minSlowDelayNanos = UNKNOWN;
     }
     minSlowDelayNanos = Math.min(minSlowDelayNanos, round.delayNanos());
-    if (slowRoundCount < MIN_SLOW_ROUND_COUNT
-        || nowNanos - slowSinceNanos < MIN_SLOW_DURATION_NANOS) {
+    long requiredNanos =
+        minSlowDelayNanos < 2 * MIN_SLOW_DELAY_NANOS
+            ? MIN_SLIGHTLY_SLOW_DURATION_NANOS
+            : MIN_SLOW_DURATION_NANOS;
+    if (slowRoundCount < MIN_SLOW_ROUND_COUNT || nowNanos - slowSinceNanos < requiredNanos) {
       return false;
     }
     slowRoundCount = 0;

@@ -76,7 +76,9 @@ final class BoardWorkload {
     for (Participant participant : participants) {
       if (boardIndexes.get(participant.boardIndex)) {
         double seconds = IDLE_SILENCE_SECONDS + random.nextDouble(PING_INTERVAL_SECONDS);
-        participant.reconnectNanos = world.getNowNanos() + (long) (1e9 * seconds);
+        participant.reconnectNanos =
+            world.getNowNanos()
+                + (participant.pendingCount > 0 ? WRITE_SILENCE_NANOS : (long) (1e9 * seconds));
       }
     }
   }
@@ -94,6 +96,7 @@ final class BoardWorkload {
     private final BitSet confirmedCounts;
     private final SimulatedClient client;
     private long reconnectNanos;
+    private int pendingCount;
 
     Participant(int boardIndex, BitSet confirmedCounts) {
       this.boardIndex = boardIndex;
@@ -125,6 +128,7 @@ final class BoardWorkload {
       random.nextBytes(payload);
       var write = new Write(boardIndex, world.getNowNanos());
       writes.add(write);
+      pendingCount++;
       reconnectNanos = Math.min(reconnectNanos, write.sentNanos + WRITE_SILENCE_NANOS);
       client.getSession().send(payload, result -> checkResult(write, result));
     }
@@ -139,6 +143,7 @@ final class BoardWorkload {
         throw new Violation("P1", "board %d confirmed write %d twice", boardIndex, writeCount);
       }
       confirmedCounts.set(writeCount);
+      pendingCount--;
       write.confirmedNanos = world.getNowNanos();
     }
   }

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -254,6 +255,22 @@ class LookupCostTest {
     if (!areSocketsOpen) {
       assertThat(notes.getEventCount("activation_abandoned")).isEqualTo(OBJECT_COUNT);
     }
+  }
+
+  @Test
+  void shutsDownQuicklyWhileAFifthOfTheRequestsIsThrottled() {
+    var notes = new NoteFleet(3);
+    IntStream.range(0, 3000).forEach(index -> notes.put(NoteFleet.getId(index), "a", "1"));
+    for (SimulatedNode node : notes.fleet.getNodes()) {
+      node.getBucketFaults().hasS3Latency = true;
+      node.getBucketFaults().slowDownRate = 0.2;
+    }
+    var isStopped = new AtomicBoolean();
+
+    notes.fleet.getNodes().getFirst().shutDown(() -> isStopped.set(true));
+    notes.fleet.runFor(Duration.ofSeconds(20));
+
+    assertThat(isStopped).isTrue();
   }
 
   /** Each object runs on the node of its socket, which has seen its write. */
