@@ -10,7 +10,7 @@
 
 An `import` over a lost head had the second and the third bug too, by reading. It now looks the epochs up in the export, and refuses a later state that only a snapshot has.
 
-Another independent test found two more. `import` over a lost head destroyed a later state that an import or a recovery had stored, because it looked only at snapshots.
+Another independent test found three more. A delta snapshot behind a lost chunk did not count, because only the head refers to one. `import` over a lost head destroyed a later state that an import or a recovery had stored, because it looked only at snapshots.
 It now uses the recovery's rule, except over an import that continued the same sequence. And the erasure limit of another cluster's backup, which covers every epoch before that
 cluster for an object that was created there, erased the salvage that `--replace` had just stored. Such a run now needs `--accept-loss`. Keeping those writes would need a limit for each branch.
 

@@ -146,8 +146,16 @@ class ReplacedHistoryTest extends MessageFixtureTest {
     assertThat(listSalvagedSequences()).isEmpty();
   }
 
-  @Test
-  void refusesIfOnlyASnapshotHasTheWriteOfALostChunk() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesIfOnlyASnapshotHasTheWriteOfALostChunk(boolean isDelta) {
+    if (isDelta) {
+      var ballast = new byte[3 << 20];
+      new Random(1).nextBytes(ballast);
+      appendRecord(LARGE, 1, new Operation.Put("ballast", ballast));
+      updateHead(LARGE_KEY, this::addSnapshot);
+      checkSuccess(runBackup());
+    }
     List<String> earlierKeys = listKeys("test", HistoryKeys.getBlobPrefix(LARGE_KEY));
     appendValue("second");
     var lostKeys = new ArrayList<>(listKeys("test", HistoryKeys.getBlobPrefix(LARGE_KEY)));
@@ -155,6 +163,10 @@ class ReplacedHistoryTest extends MessageFixtureTest {
     appendValue("third");
     updateHead(LARGE_KEY, this::addSnapshot);
     lostKeys.forEach(key -> deleteKey("test", key));
+    try (BucketSession session = openSession("test")) {
+      assertThat(session.readHead(LARGE_KEY).head().manifest().snapshot().parent() != null)
+          .isEqualTo(isDelta);
+    }
 
     checkFailure(runRestore("test", "board/large", "--replace"), "--accept-loss");
 

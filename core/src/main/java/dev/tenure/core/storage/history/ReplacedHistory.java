@@ -50,6 +50,7 @@ public record ReplacedHistory(
           List<Position> unsalvageable =
               List.of(
                   lastInSnapshot,
+                  findDeltaBeyond(chain, target.getHead()),
                   remains.findLastUnsalvageable(chain.lineage()),
                   target.status() instanceof HeadStatus.Intact
                       ? target.getHead().manifest().getStart().position()
@@ -61,6 +62,16 @@ public record ReplacedHistory(
                   && (end.sequence() > 0 || last.epoch() > ownEpoch);
           callback.accept(new ReplacedHistory(end, chain.lineage(), last, isImportOfEnd));
         });
+  }
+
+  /** Only the head leads to a delta snapshot, so no chain starts at one. */
+  private static Position findDeltaBeyond(RepairPlan.Chain chain, Head head) {
+    SnapshotRef snapshot = head.manifest().snapshot();
+    return snapshot != null
+            && snapshot.parent() != null
+            && !chain.contains(snapshot.mark().position())
+        ? snapshot.mark().position()
+        : Position.START;
   }
 
   /**
