@@ -6,3 +6,4 @@
 - **Fix.** `PrefixFailureDetector`, in every command's session, also stops the command once an operation has been retried for 30 s and no request of its direction has succeeded under its top-level prefix. A limit for each operation alone would stop a backup whose uploads time out now and then on a slow link.
 - **Cost.** While other keys of the same prefix are answered, a failing key is retried; its 30 s start with their last answer.
 - **Test.** `BucketSessionTest`.
+- **Found again** for `holds/heads/`, whose failures the renewals under `holds/open/` hid. Each prefix under `holds/` now counts by itself.

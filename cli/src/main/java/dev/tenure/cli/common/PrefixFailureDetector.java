@@ -3,6 +3,7 @@ package dev.tenure.cli.common;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.port.Bucket.Failure;
 import dev.tenure.core.port.Scheduler;
+import dev.tenure.core.storage.history.HoldKeys;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -20,7 +21,9 @@ final class PrefixFailureDetector implements BucketClient.AttemptObserver {
 
   private record Scope(String prefix, boolean isWrite) {
     static Scope of(String key, boolean isWrite) {
-      int slashIndex = key.indexOf('/');
+      // The renewals of a hold must not hide a failure of its held heads.
+      int slashIndex =
+          key.indexOf('/', key.startsWith(HoldKeys.PREFIX) ? HoldKeys.PREFIX.length() : 0);
       return new Scope(slashIndex < 0 ? key : key.substring(0, slashIndex + 1), isWrite);
     }
   }

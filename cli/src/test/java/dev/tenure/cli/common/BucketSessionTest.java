@@ -19,7 +19,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** When a command gives up on its bucket, in virtual time. */
 class BucketSessionTest {
@@ -42,12 +42,12 @@ class BucketSessionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 503})
-  void reportsAFailingPrefixAlthoughAnotherOneAnswers(int status) {
-    BucketSession session = openSession(new PrefixFailingBucket(status));
-    readPeriodically(session, "holds/hold");
+  @CsvSource({"0, " + FAILING_KEY, "503, " + FAILING_KEY, "503, holds/heads/key"})
+  void reportsAFailingPrefixAlthoughAnotherOneAnswers(int status, String failingKey) {
+    BucketSession session = openSession(new PrefixFailingBucket(status, failingKey));
+    readPeriodically(session, "holds/open/hold");
 
-    assertThatThrownBy(() -> session.readKey(FAILING_KEY))
+    assertThatThrownBy(() -> session.readKey(failingKey))
         .hasMessageContaining("keep failing")
         .hasMessageContaining("injected");
 
@@ -56,7 +56,7 @@ class BucketSessionTest {
 
   @Test
   void retriesAKeyWhileOthersOfItsPrefixAreAnswered() {
-    BucketSession session = openSession(new PrefixFailingBucket(0));
+    BucketSession session = openSession(new PrefixFailingBucket(0, FAILING_KEY));
     readPeriodically(session, "history/other");
 
     assertThat(session.readKey(FAILING_KEY)).isEmpty();
@@ -95,17 +95,19 @@ class BucketSessionTest {
     }
   }
 
-  /** Reads of {@link #FAILING_KEY} fail with {@code status} for two minutes. */
+  /** Reads of {@code failingKey} fail with {@code status} for two minutes. */
   private final class PrefixFailingBucket extends ReadOnlyBucket {
     private final int status;
+    private final String failingKey;
 
-    PrefixFailingBucket(int status) {
+    PrefixFailingBucket(int status, String failingKey) {
+      this.failingKey = failingKey;
       this.status = status;
     }
 
     @Override
     public void get(String key, Consumer<GetResult> callback) {
-      boolean fails = key.equals(FAILING_KEY) && world.getNowNanos() < TimeUnit.MINUTES.toNanos(2);
+      boolean fails = key.equals(failingKey) && world.getNowNanos() < TimeUnit.MINUTES.toNanos(2);
       loop.schedule(
           TimeUnit.MILLISECONDS.toNanos(fails ? 2000 : 10),
           () -> callback.accept(fails ? new Failure(status, "injected") : new Absent()));
