@@ -11,3 +11,6 @@
 **Cost.** One client has about 95 writes in a worker at a time, instead of 256. A response that is too large fails with its writes applied.
 
 **Test.** `transactions.test.ts`, "the instance outlasts" and "outlasts another client's"; `instance.test.ts`.
+
+**Open.** A transaction with too many SQL pages still resets the object, because SQLite shows the changed bytes only when it commits, after the application has seen its statements succeed. Two earlier checks were rejected by reading.
+Counting dirty pages would refuse an update of a few bytes in many pages, which works now. `max_page_count` sees only growth, and its error can roll back the whole transaction, which is a reset again.
