@@ -70,6 +70,7 @@ public final class MemoryBudget {
   private final AtomicLong evictionRequestTotal = new AtomicLong();
   private final AtomicLong evictingBytes = new AtomicLong();
   private final AtomicLong refusalTotal = new AtomicLong();
+  private final AtomicLong allowanceGrantTotal = new AtomicLong();
   private final AtomicBoolean isOvercommitActive = new AtomicBoolean();
 
   /** What {@link #tryOverdrawStates} has granted since the states last fitted in their share. */
@@ -397,6 +398,11 @@ public final class MemoryBudget {
     return waiters.getWaitTotal();
   }
 
+  /** Returns how many waits for an allowance have been granted, which happens in their order. */
+  public long getAllowanceGrantTotal() {
+    return allowanceGrantTotal.get();
+  }
+
   public void requestEviction(long byteCount) {
     evictionRequest = new EvictionRequest(evictionRequestTotal.incrementAndGet(), byteCount);
   }
@@ -562,6 +568,9 @@ public final class MemoryBudget {
       return false;
     }
     if (waiters.removeWaiter(waiter)) {
+      if (purpose == MemoryPurpose.ALLOWANCE) {
+        allowanceGrantTotal.incrementAndGet();
+      }
       waiter.onGranted().run();
     } else {
       // Its timeout came first.

@@ -36,6 +36,7 @@ class AllowanceTest {
   private ObjectId neighbor;
   private long peakWriteBytes;
   private int callerInstanceCount;
+  private int earlierWaiterCount;
   private Duration reserveHoldTime = Duration.ZERO;
 
   private final class Caller extends ScriptedObject {
@@ -58,10 +59,14 @@ class AllowanceTest {
         case "block-and-write" -> {
           fleet.runFor(Duration.ofMillis(200));
           ownerBudget.addBytes(MemoryPurpose.ALLOWANCE, ownerBudget.getAllowanceBytes());
-          fleet.world.schedule(
-              reserveHoldTime.toNanos(),
-              () ->
-                  ownerBudget.addBytes(MemoryPurpose.ALLOWANCE, -ownerBudget.getAllowanceBytes()));
+          releaseAllowanceLater();
+          for (int index = 0; index < earlierWaiterCount; index++) {
+            var _ =
+                ownerBudget.reserveLater(
+                    MemoryPurpose.ALLOWANCE,
+                    ownerBudget.getAllowanceBytes(),
+                    _ -> releaseAllowanceLater());
+          }
           writeLargeValue();
         }
         case "block" -> {
@@ -91,6 +96,12 @@ class AllowanceTest {
       fleet.submit(neighbor, "GET", "get", null, null);
       fleet.runFor(Duration.ofSeconds(1));
       writeLargeValue();
+    }
+
+    private void releaseAllowanceLater() {
+      fleet.world.schedule(
+          reserveHoldTime.toNanos(),
+          () -> ownerBudget.addBytes(MemoryPurpose.ALLOWANCE, -ownerBudget.getAllowanceBytes()));
     }
 
     private void writeLargeValue() {
@@ -175,6 +186,14 @@ class AllowanceTest {
   }
 
   @Test
+  void waitsBeyondTheTimeoutsWhileEarlierWaitersGetTheAllowance() {
+    earlierWaiterCount = 9;
+
+    assertThat(countAfterBlockedWrite(Duration.ofSeconds(6))).isEqualTo("2");
+    assertThat(fleet.getEventCount("handler_timed_out")).isZero();
+  }
+
+  @Test
   @ExpectedFailure(message = "the count of the instance with the continuation")
   void keepsTheContinuationsOfAHandlerThatWaitsOver10SecondsForItsAllowance() {
     assertThat(countAfterBlockedWrite(Duration.ofSeconds(12)))
@@ -225,7 +244,7 @@ class AllowanceTest {
     addHandlerBytes(ownerBudget.getLimitBytes());
 
     fleet.submit(FIRST, "POST", "block-and-write", null, null);
-    fleet.runFor(Duration.ofSeconds(15));
+    fleet.runFor(holdTime.multipliedBy(earlierWaiterCount).plusSeconds(15));
     addHandlerBytes(-ownerBudget.getLimitBytes());
     loop.setSlowTurnRate(0);
     return fleet.post(FIRST, "count-in-field").body();

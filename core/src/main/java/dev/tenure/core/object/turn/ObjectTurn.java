@@ -288,7 +288,7 @@ public final class ObjectTurn implements Turn {
 
   private void startTimeout() {
     shouldEnd = true;
-    timer = actor.getScheduler().schedule(getTimeoutNanos(), this::handleTimeout);
+    timer = actor.getScheduler().schedule(getTimeoutNanos(), () -> handleTimeout(0));
     scheduleAllowanceCheck();
   }
 
@@ -307,10 +307,13 @@ public final class ObjectTurn implements Turn {
   }
 
   /** A wait for the allowance does not count toward the handler's timeout. */
-  private void handleTimeout() {
+  private void handleTimeout(int extensionCount) {
     TurnAllowance allowance = runtime.getMemory().getAllowance();
-    if (allowance != null && allowance.hasWaited()) {
-      timer = actor.getScheduler().schedule(MemoryAccount.WAIT_TIMEOUT_NANOS, this::interrupt);
+    if (allowance != null && allowance.getWaitPeriodCount() > extensionCount) {
+      timer =
+          actor
+              .getScheduler()
+              .schedule(MemoryAccount.WAIT_TIMEOUT_NANOS, () -> handleTimeout(extensionCount + 1));
     } else {
       interrupt();
     }

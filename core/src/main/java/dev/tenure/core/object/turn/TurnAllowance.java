@@ -30,8 +30,8 @@ final class TurnAllowance {
   private final MemoryBudget budget;
   private final Scheduler scheduler;
   private final AtomicInteger remainingIdleChecks = new AtomicInteger();
+  private final AtomicInteger waitPeriodCount = new AtomicInteger();
   private volatile Reservation reservation;
-  private volatile boolean hasWaited;
   private boolean isOverdrawn;
 
   /** The node's replies, and up to an allowance of its other output, at the first overdraft. */
@@ -60,7 +60,7 @@ final class TurnAllowance {
     long addedBytes = byteCount - target.getByteCount();
     if (turnBytes + addedBytes <= budget.getAllowanceBytes()
         && budget.getUnusedBytes() < addedBytes
-        && !hasWaited
+        && waitPeriodCount.get() == 0
         && !tryReserve()) {
       waitForReservation();
     }
@@ -83,15 +83,20 @@ final class TurnAllowance {
   }
 
   /**
-   * A handler without its allowance cannot return to the mailbox, so it waits on its thread. The
-   * timeout is needed, because the holder of the reserve may wait for that thread.
+   * A handler without its allowance cannot return to the mailbox, so it waits on its thread. It
+   * gives up after a period in which no earlier waiter was served, because the holder of the
+   * reserve may wait for that thread.
    */
   private void waitForReservation() {
-    hasWaited = true;
     var granted = new AtomicReference<Reservation>();
     MemoryBudget.PendingReservation wait =
         budget.reserveLater(MemoryPurpose.ALLOWANCE, budget.getAllowanceBytes(), granted::set);
-    scheduler.blockTurnUntil(() -> granted.get() != null, MemoryAccount.WAIT_TIMEOUT_NANOS);
+    long grantTotal;
+    do {
+      grantTotal = budget.getAllowanceGrantTotal();
+      waitPeriodCount.incrementAndGet();
+      scheduler.blockTurnUntil(() -> granted.get() != null, MemoryAccount.WAIT_TIMEOUT_NANOS);
+    } while (granted.get() == null && budget.getAllowanceGrantTotal() != grantTotal);
     if (!wait.tryCancel()) {
       // Another thread may be between the grant and its callback.
       while (granted.get() == null) {
@@ -102,9 +107,9 @@ final class TurnAllowance {
     }
   }
 
-  /** Whether the turn has started its one wait on a thread. Thread: any. */
-  boolean hasWaited() {
-    return hasWaited;
+  /** Returns how many periods of its one wait on a thread the turn has started. Thread: any. */
+  int getWaitPeriodCount() {
+    return waitPeriodCount.get();
   }
 
   boolean isOverdrawn() {
