@@ -42,6 +42,11 @@ public final class BucketProgress {
     return isOutage;
   }
 
+  /** Whether requests have failed since the last success, which may become an outage. */
+  public synchronized boolean isFailing() {
+    return isFailureGeneral;
+  }
+
   /** Whether the outage consists only of errors and failed connections, and so is no overload. */
   public boolean isErrorOutage() {
     return isOutage && !mayBeOverloaded;

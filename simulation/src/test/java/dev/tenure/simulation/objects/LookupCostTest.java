@@ -17,8 +17,11 @@ import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -271,6 +274,32 @@ class LookupCostTest {
     notes.fleet.runFor(Duration.ofSeconds(20));
 
     assertThat(isStopped).isTrue();
+  }
+
+  @Test
+  void takesUnreadableHistoriesForNoOutage() {
+    var notes = new NoteFleet(1);
+    List<ObjectId> ids = IntStream.range(0, OBJECT_COUNT).mapToObj(NoteFleet::getId).toList();
+    var value = new byte[100_000];
+    new Random(1).nextBytes(value);
+    ids.forEach(id -> notes.put(id, "a", HexFormat.of().formatHex(value)));
+    notes.waitUntilReleased();
+    SimulatedNode node = notes.fleet.getNodes().getFirst();
+    node.kill();
+    node.getDirectory().getImages().replaceFiles(Map.of());
+    node.start();
+    notes.fleet.runUntilSettled(NoteFleet.TIMEOUT);
+    node.getBucketFaults().unavailablePrefix = HistoryKeys.BLOB_PREFIX;
+    var results = new ArrayList<InvocationResult.Final>();
+
+    ids.forEach(id -> notes.submit(id, "GET", "a", "", null, results::add));
+    notes.fleet.runFor(Duration.ofSeconds(40));
+
+    assertThat(results).hasSize(OBJECT_COUNT).hasOnlyElementsOfType(InvocationResult.Failed.class);
+    assertThat(notes.getEventCount("activation_refused_in_outage")).isZero();
+    resetCounts(notes);
+    notes.fleet.runFor(Duration.ofSeconds(10));
+    assertThat(countRequests(notes, "GET history")).isZero();
   }
 
   /** Each object runs on the node of its socket, which has seen its write. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.Priority;
+import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.placement.HeirPredictor;
 import dev.tenure.core.cluster.placement.Placement;
 import dev.tenure.core.memory.MemoryPurpose;
@@ -81,6 +82,8 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
   private final ActivationQueue queue;
   private final LookupProgress progress;
   private int waiterCount;
+  private Cancellable readProbe = Cancellable.NONE;
+  private long lastProbeNanos;
 
   public Locator(Ownership<R> ownership) {
     this.ownership = ownership;
@@ -94,6 +97,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
             host.config().memoryLimitBytes() / RETAINED_PREFETCH_DIVISOR,
             bucket::isCongested);
     this.progress = new LookupProgress(host.scheduler(), bucket, queue);
+    this.lastProbeNanos = host.scheduler().getMonotonicNanos();
     this.schemaRefusals = new ExpiringMap<>(host.scheduler(), SchemaRefusal.LIFETIME);
     this.loggedSchemaRefusals = new ExpiringMap<>(host.scheduler(), Duration.ofSeconds(10));
     this.recentAnswers = new ExpiringMap<>(host.scheduler(), Duration.ofSeconds(1));
@@ -210,11 +214,27 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
   }
 
   public void failLookups() {
+    readProbe.cancel();
     SlicedVisit.forEach(
         host.scheduler(),
         new ArrayList<>(lookups.values()),
         lookup ->
             lookup.complete(createFailure(ErrorCode.UNAVAILABLE, "the node has lost its lease")));
+  }
+
+  /**
+   * Reads a key that every bucket has. The lookups' keys may be the only ones that fail, and the
+   * only ones that the node reads, which would count as an outage.
+   */
+  private void probeFailingReads() {
+    long nowNanos = host.scheduler().getMonotonicNanos();
+    if (nowNanos - lastProbeNanos >= LookupProgress.SEARCH_DELAY_NANOS
+        && bucket.getReadProgress().isFailing()
+        && !bucket.getWriteProgress().isOutage()) {
+      lastProbeNanos = nowNanos;
+      readProbe.cancel();
+      readProbe = bucket.withPriority(Priority.URGENT).get(ClusterIdentity.KEY, _ -> {});
+    }
   }
 
   public static <R> Failed<R> createFailure(ErrorCode code, String message) {
@@ -391,6 +411,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
                       answerWithoutBucket();
                     }
                     checkFailingHeadRead();
+                    probeFailingReads();
                   });
     }
 
