@@ -57,6 +57,27 @@ class RunawayHandlerTest {
   }
 
   @Test
+  @ExpectedFailure(message = "the node survives a field that keeps growing")
+  void failsOnlyTheObjectWhoseFieldKeepsGrowing(@TempDir Path directory) throws IOException {
+    var options =
+        new ClusterOptions(directory).setNodeCount(1).addNodeArguments("--handler-timeout", "10m");
+    try (var cluster = new BulkCluster(options)) {
+      for (int count = 0; count < 1000; count++) {
+        assertThatCode(
+                () -> {
+                  try (var connection =
+                      RawConnection.connect(cluster.nodes.getNodes().getFirst())) {
+                    connection.writeRequest("POST /objects/bulk/leaking/cache/50", "");
+                    connection.readReplyHead();
+                  }
+                })
+            .as("the node survives a field that keeps growing")
+            .doesNotThrowAnyException();
+      }
+    }
+  }
+
+  @Test
   void failsOnlyTheHandlerThatWouldExhaustTheHeap(@TempDir Path directory) throws IOException {
     var options =
         new ClusterOptions(directory).setNodeCount(1).addNodeArguments("--handler-timeout", "10m");

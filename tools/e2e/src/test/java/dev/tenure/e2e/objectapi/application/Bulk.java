@@ -39,6 +39,7 @@ public final class Bulk implements DurableObject {
 
   private final ObjectContext context;
   private final Storage storage;
+  private final List<byte[]> cachedArrays = new ArrayList<>();
 
   /** Visible, so that the compiler cannot remove the allocations that are stored here. */
   byte[] garbage = PAYLOAD;
@@ -143,6 +144,7 @@ public final class Bulk implements DurableObject {
       case "allocate-text" -> garbage = "ab".repeat(count / 2).getBytes(StandardCharsets.UTF_8);
       case "allocate-in-jdk" -> garbage = new byte[IntStream.range(0, count).toArray()[0]];
       case "retain" -> retainArrays(count);
+      case "cache" -> repeat(count, _ -> cachedArrays.add(new byte[100_000]));
       case "discard" -> repeat(count, _ -> garbage = new byte[1 << 20]);
       case "overflow" -> putRecursively(0);
       default -> throw new RefusedException("unknown_verb", verb);
