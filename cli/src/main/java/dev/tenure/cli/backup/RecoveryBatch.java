@@ -106,8 +106,9 @@ final class RecoveryBatch {
           });
       recoverSalvage(created);
     }
-    // A name that is in no generation is no part of the batch.
-    run.endRun(scan.getErrorCount() == earlierErrorCount, errorOutput);
+    // After a name that is in no generation, a further run resumes, unless it is meant to replace.
+    long acceptedErrorCount = replacement == Replacement.NONE ? 0 : earlierErrorCount;
+    run.endRun(scan.getErrorCount() == acceptedErrorCount, errorOutput);
     recoveries.forEach(
         (object, recovery) -> {
           if (recovery.isOutdated()) {
