@@ -3,6 +3,8 @@ package dev.tenure.simulation.actor;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.core.memory.MemoryBudget;
+import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.simulation.fleet.SimulatedNode;
@@ -57,6 +59,21 @@ class RestoreAvailabilityTest {
         .extracting(result -> result.getClass().getSimpleName())
         .containsExactly(expectedResult);
     assertThat(objects.post(FIRST, "get").body()).isEqualTo(expectedState);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 2", "0, 62"})
+  void holdsNoEarlierStateThroughAnOutageOfWrites(int earlierOutageSeconds, int waitSeconds) {
+    objects.post(FIRST, "put a 2");
+    SimulatedNode owner = objects.findOwner(FIRST);
+    setOutage(BucketFaults.Outage.WRITES);
+    objects.runFor(Duration.ofSeconds(earlierOutageSeconds));
+
+    owner.submitCommand(FIRST, restore, _ -> {});
+    objects.runFor(Duration.ofSeconds(waitSeconds));
+
+    MemoryBudget budget = owner.getCore().getContext().memory().getBudget();
+    assertThat(budget.getUsedBytes(MemoryPurpose.HISTORY)).isZero();
   }
 
   private void setOutage(BucketFaults.Outage outage) {

@@ -10,6 +10,8 @@ import dev.tenure.core.object.lifecycle.ObjectCommand.Result;
 import dev.tenure.core.object.ownership.ClaimedObject;
 import dev.tenure.core.object.ownership.ResidentObject;
 import dev.tenure.core.object.ownership.StateEdit;
+import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.port.Scheduler;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -21,9 +23,11 @@ import java.util.function.LongSupplier;
  */
 final class EditRunner<R extends ResidentObject> {
   private final RunningEdits runningEdits = new RunningEdits();
+  private final Scheduler scheduler;
   private final CommandRouter<R> router;
 
-  EditRunner(CommandRouter<R> router) {
+  EditRunner(Scheduler scheduler, CommandRouter<R> router) {
+    this.scheduler = scheduler;
     this.router = router;
   }
 
@@ -47,7 +51,7 @@ final class EditRunner<R extends ResidentObject> {
 
   /**
    * A stop cannot be undone (R14), so it waits until the bucket accepts a write. {@code next} also
-   * runs if the claim ends first, and at once after the deadline.
+   * runs if the claim ends first, and at the deadline, so that the command frees its memory.
    */
   void prepareStop(ClaimedObject<R> object, LongSupplier deadline, Runnable next) {
     if (router.isExpired(deadline.getAsLong())) {
@@ -57,7 +61,20 @@ final class EditRunner<R extends ResidentObject> {
     var prepared = new Pending<Boolean>();
     prepared.await(_ -> next.run());
     object.awaitEnding(_ -> prepared.complete(false));
+    completeAtDeadline(prepared, deadline);
     object.prepareRelease(() -> prepared.complete(true));
+  }
+
+  /** An equal command that joins meanwhile extends {@code deadline}. */
+  private void completeAtDeadline(Pending<Boolean> prepared, LongSupplier deadline) {
+    if (router.isExpired(deadline.getAsLong())) {
+      prepared.complete(false);
+      return;
+    }
+    long delayNanos = deadline.getAsLong() - scheduler.getMonotonicNanos();
+    Cancellable timer =
+        scheduler.schedule(delayNanos, () -> completeAtDeadline(prepared, deadline));
+    prepared.await(_ -> timer.cancel());
   }
 
   void applyEdit(ClaimedObject<R> object, StateEdit edit, Consumer<Result> callback) {

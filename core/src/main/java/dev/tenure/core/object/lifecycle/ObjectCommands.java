@@ -52,7 +52,7 @@ public final class ObjectCommands<R extends ResidentObject> {
       Consumer<ObjectId> onLostHead) {
     this.host = host;
     this.router = new CommandRouter<>(host, directory, objectFinder, this::runCommand);
-    this.editRunner = new EditRunner<>(router);
+    this.editRunner = new EditRunner<>(host.scheduler(), router);
     this.restores = new RestoreCommands<>(host.scheduler(), router, editRunner);
     this.deletions = new DeletionCommands<>(host, router, objectFinder, onLostHead);
     this.purges = new PurgeCommands<>(host, router);

@@ -45,10 +45,7 @@ final class RestoreCommands<R extends ResidentObject> {
       LongSupplier deadline,
       Consumer<Result> callback) {
     HistoryPoint point = command.point();
-    Runnable readState =
-        () ->
-            object.readState(
-                point, result -> checkState(object, point, result, deadline, callback));
+    Runnable readState = () -> readEarlierState(object, point, deadline, callback);
     if (command.isForced()) {
       readState.run();
       return;
@@ -65,6 +62,34 @@ final class RestoreCommands<R extends ResidentObject> {
             readState.run();
           } else if (object.isRunning()) {
             callback.accept(toResult(RestoreNotices.createRefusal(object.getId())));
+          } else {
+            callback.accept(CommandResults.createMoved(object.getId()));
+          }
+        });
+  }
+
+  /** In an outage of writes, the earlier state would take memory from the running objects. */
+  private void readEarlierState(
+      ClaimedObject<R> object,
+      HistoryPoint point,
+      LongSupplier deadline,
+      Consumer<Result> callback) {
+    Runnable read =
+        () ->
+            object.readState(
+                point, result -> checkState(object, point, result, deadline, callback));
+    if (!object.getLog().isBucketFailing()) {
+      read.run();
+      return;
+    }
+    editRunner.prepareStop(
+        object,
+        deadline,
+        () -> {
+          if (router.isExpired(deadline.getAsLong())) {
+            callback.accept(createUnknown(object.getId()));
+          } else if (object.isRunning()) {
+            read.run();
           } else {
             callback.accept(CommandResults.createMoved(object.getId()));
           }

@@ -1,0 +1,8 @@
+# Restores held memory through an outage of writes
+
+- **Found by** the [long outages of the random simulation](../decisions/outage-simulation.md).
+- **Symptom.** After some `restore` commands in an outage of writes, a node refused another object's writes with `overloaded` until the outage ended.
+- **Cause.** A restore read the earlier state, and then waited for a write of the head. It kept that state for the whole outage, also after its command had timed out.
+- **Fix.** While the bucket is failing, a restore waits for the write before it reads. That wait, and a salvage's, now ends at the command's deadline.
+- **Cost.** One more write of the head, for a restore that starts in an outage.
+- **Test.** `RestoreAvailabilityTest.holdsNoEarlierStateThroughAnOutageOfWrites`.
