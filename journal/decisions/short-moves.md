@@ -121,6 +121,32 @@ whether the rule or the model is wrong. The prototype never ran on real processe
 invariants on which other code relies: a head's epoch never falls, an epoch has one actor (`ConnectionFences`), and a takeover needs one log.
 A fix thus appears possible, but a mistake in it loses writes, whereas the bug only delays them.
 
+### A second attempt, and what a complete fix needs
+
+On real processes, 4 of 150 boards still stop when the outage starts at a transfer's head write. Their requests are refused within about 2 s, with a known outcome.
+A Spin model of one transfer, in which the CAS may land at any time and either node may end, compared the options again. It asserts that a takeover finds every confirmed write.
+It has no witness, no drain and no second move, so a pass proves little.
+
+| Rule | Confirmed writes | A stall while both nodes run |
+|---|---|---|
+| The present one | kept (680 states) | yes |
+| The source resumes | lost | |
+| The target starts on the source's word | lost | |
+| The source resumes, and a takeover adds its log until the target has confirmed the head | kept (1,508 states) | yes |
+
+A silent target is therefore not what makes it hard. Any rule that confirms a write while the CAS is unresolved loses it, unless a takeover reads a second log, and no reader
+of format 5 does. The last row is the prototype above. It only moves the window: the target's confirmation is another write with an unknown outcome, after which neither node may run the object.
+The present protocol has that second window too, in the witness's CAS, so the remaining risk is two requests long, not one.
+
+A complete fix needs all of these:
+
+1. A stored format in which the head names both logs before the object stops, as a lease names its heirs (R22), and every reader of tails follows both.
+2. A start of the target without its witness. That would give two owners again if the bucket [loses the head](witness-before-start.md), unless the stop record makes a takeover ask every member.
+3. A restore that is logged within its epoch, and an actor that restarts in that epoch. Today a restore is a release and a claim.
+
+None was built, because each can lose writes and the bug only delays them. Two smaller changes were rejected because they leave the window as it is. A write in place of the last read
+would notice an outage of writes that began in the target's preparation, for one more PUT in each move. A stop only between turns would help an object with a long handler, which might then never move.
+
 ## Three records for each write after a failover
 
 In a test with three kills and a pause within minutes, each HTTP write advanced the sequence by 3. The cause is the
