@@ -194,6 +194,7 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 ## Testing
 
 - [Simulation: the oracle, its sensitivity, and the bugs it found](decisions/simulation.md)
+- [Long outages in the random simulation](decisions/outage-simulation.md)
 - [A simulated bucket with a capacity](decisions/overload-simulation.md)
 - [The liveness failures of random seeds](decisions/liveness-seeds.md)
 - [Model checking and fuzzing](decisions/model-checking-and-fuzzing.md)

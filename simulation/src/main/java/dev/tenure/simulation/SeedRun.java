@@ -27,6 +27,9 @@ public final class SeedRun {
   /** From this seed on, the objects are scripts in a simulated worker. */
   public static final long FIRST_SCRIPT_SEED = 1_000_000_000;
 
+  /** From this seed on, each run is an {@link OutageRun}. */
+  public static final long FIRST_OUTAGE_SEED = 2_000_000_000;
+
   private static final List<Integer> NODE_COUNTS = List.of(1, 2, 2, 3, 3, 3, 3, 3, 4, 4, 5, 0);
   private static final List<Integer> SHARD_COUNTS = List.of(1, 2, 2, 3, 4);
   private static final int MAX_NODE_COUNT = 9;
@@ -62,7 +65,11 @@ public final class SeedRun {
     var world = new World(seed, traceOutput);
     Throwable failure = null;
     try {
-      runPhases(world, seed);
+      if (seed >= FIRST_OUTAGE_SEED) {
+        new OutageRun(world, LONG_GRACE).run(ANSWER_TIMEOUT);
+      } else {
+        runPhases(world, seed);
+      }
     } catch (AssertionError | RuntimeException e) {
       failure = e;
     }

@@ -51,6 +51,17 @@ class RandomSeedsTest {
   }
 
   @Test
+  void everySeedWithALongOutageAnswersItsWrites() {
+    int threadCount = Runtime.getRuntime().availableProcessors();
+    SeedBatch batch =
+        SeedBatch.run(SeedRun.FIRST_OUTAGE_SEED, Math.max(20, SEED_COUNT / 40), threadCount, 5);
+
+    assertThat(batch.getFailures()).as("replay with bin/simulate replay SEED").isEmpty();
+    assertThat(batch.getSeedCountsByEvent())
+        .containsKeys("object_hibernated", "simulated_disk_full", "simulated_write_in_outage");
+  }
+
+  @Test
   void aSeedReplaysExactlyWithOrWithoutATrace() {
     var digests = new HashSet<Long>();
     var trace = new PrintStream(OutputStream.nullOutputStream());

@@ -34,6 +34,45 @@ public final class SimulationConfigs {
             RoutingConfig.createDefault().queueDelayTarget()));
   }
 
+  /**
+   * Like {@link #drawConfig}, with a node's lease duration and request timeout, kept claims, and
+   * limits in a node's proportions to {@code budgetBytes}.
+   */
+  public static CoreConfig drawOutageConfig(World world, Duration recoveryGrace, int budgetBytes) {
+    ClusterConfig defaults = ClusterConfig.createDefault();
+    var cluster =
+        new ClusterConfig(
+            defaults.applicationVersion(),
+            Duration.ofSeconds(ClusterConfig.NODE_LEASE_SECONDS),
+            Duration.ofSeconds(10),
+            recoveryGrace,
+            defaults.suspicionTimeout(),
+            defaults.segmentInterval(),
+            16 << 10,
+            budgetBytes / 32,
+            defaults.targetLogAge(),
+            budgetBytes / 8,
+            budgetBytes / 8,
+            256 << 10,
+            defaults.maxFormat());
+    ActivationConfig drawn = drawActivationConfig(world);
+    var activation =
+        new ActivationConfig(
+            drawn.idleTimeout(),
+            Duration.ofSeconds(30),
+            drawn.locateTimeout(),
+            drawn.maintenanceInterval(),
+            drawn.drainDelay(),
+            drawn.retention(),
+            drawn.checkpointBytes(),
+            drawOneOf(world, 64 << 10, 128 << 10, 512 << 10),
+            16 << 20,
+            drawn.history(),
+            drawn.placement());
+    return new CoreConfig(
+        cluster, activation, drawActorConfig(world), RoutingConfig.createDefault());
+  }
+
   /** Returns the default configuration with small journal files, which are held in memory. */
   public static CoreConfig createDefaultConfig() {
     return createDefaultConfig(ClusterConfig.createDefault().recoveryGrace());
