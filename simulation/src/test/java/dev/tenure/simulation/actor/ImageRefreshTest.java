@@ -81,6 +81,29 @@ class ImageRefreshTest {
     assertThat(objects.post(FIRST, "require other").body()).contains("missing_key");
   }
 
+  /** The image of a release is written while the next activation reads the previous image. */
+  @Test
+  void usesTheImageThatReplacesTheOneBeingRead() {
+    objects.post(FIRST, LARGE_WRITE);
+    objects.runFor(REFRESH_TIME);
+    objects
+        .fleet
+        .getNodes()
+        .forEach(node -> node.getDirectory().getImages().maxLatencyMillis = 300);
+
+    for (int round = 0; round < 100; round++) {
+      objects.post(FIRST, "append rounds x");
+      objects.executeCommand(FIRST, new ObjectCommand.Release());
+      long usedCount = objects.getEventCount("image_used");
+
+      assertThat(objects.post(FIRST, "require ballast").status()).isEqualTo(200);
+
+      assertThat(objects.getEventCount("image_unreadable")).isZero();
+      assertThat(objects.getEventCount("image_used")).isEqualTo(usedCount + 1);
+      objects.runFor(REFRESH_TIME);
+    }
+  }
+
   @Test
   void readsTheBucketInPlaceOfADamagedImage() {
     objects.post(FIRST, LARGE_WRITE);

@@ -273,9 +273,10 @@ public final class ImageCache {
               && failure.cause() == HistoryResult.Cause.NO_MEMORY) {
             onResult.accept(new HistoryResult.Failure<>(failure.cause(), failure.message()));
           } else if (result instanceof HistoryResult.Failure<?> failure) {
-            LOGGER.warn("ignoring an unreadable image: {}", failure.message());
-            node.events().recordEvent("image_unreadable");
+            // The files of an image that was replaced or removed during the read are gone.
             if (image.equals(findImage(image.id.key()))) {
+              LOGGER.warn("ignoring an unreadable image: {}", failure.message());
+              node.events().recordEvent("image_unreadable");
               discardImage(takeImage(image.id.key()));
             }
             callback.accept(Optional.empty());

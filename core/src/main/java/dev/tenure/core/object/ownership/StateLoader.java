@@ -184,6 +184,11 @@ final class StateLoader {
         image -> {
           if (ahead != null && image.isPresent()) {
             finish.accept(new HistoryResult.Success<>(new ObjectState(image.get())));
+          } else if (image.isEmpty()
+              && !Objects.equals(imaged, images.findImagePosition(history.objectKey()))) {
+            // Another image may have replaced it, such as that of the object's release.
+            slot.release();
+            load(store, history, base, isPrefetch, memory, callback);
           } else {
             replay.accept(image);
           }
