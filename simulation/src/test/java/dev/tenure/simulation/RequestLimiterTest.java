@@ -146,6 +146,18 @@ class RequestLimiterTest {
   }
 
   @Test
+  void doesNotTakeABusyStoreForASlowRoute() {
+    List<Node> nodes = startNodesOnLimitedStore(10);
+    nodes.forEach(node -> node.startReads(Priority.FOREGROUND, 10_000, 0));
+    runFor(Duration.ofSeconds(3));
+
+    for (int step = 0; step < 100; step++) {
+      runFor(Duration.ofMillis(100));
+      assertThat(nodes).allMatch(node -> node.client.isCongested() && !node.client.isRouteSlow());
+    }
+  }
+
+  @Test
   void triesAnotherClientsWriteWhileOnlySomeKeysFail() {
     var node = new Node();
     node.faults.unavailablePrefix = "leases/";

@@ -249,6 +249,11 @@ public final class BucketClient {
     return limiter.isCongested(scheduler.getMonotonicNanos());
   }
 
+  /** Whether none of the node's recent requests has been answered within 500 ms. */
+  public boolean isRouteSlow() {
+    return limiter.isRouteSlow(scheduler.getMonotonicNanos());
+  }
+
   /** Returns the node's lowest recent latency of a write, or 0 before the first. */
   public long getBaseWriteNanos() {
     return limiter.getBaseNanos(true);

@@ -57,6 +57,7 @@ public final class RequestLimiter {
   private final BucketProgress readProgress;
   private final BucketProgress writeProgress;
   private final DelayEstimator estimator;
+  private final SlowRouteDetector slowRoute = new SlowRouteDetector();
   private final Set<RequestQueue> waitingQueues = new LinkedHashSet<>();
   private final CongestionWindow foreground;
   private final CongestionWindow background;
@@ -115,6 +116,10 @@ public final class RequestLimiter {
 
   synchronized boolean isCongested(long nowNanos) {
     return foregroundWaitingCount > 0 || nowNanos - congestedUntilNanos < 0 || hasOutage();
+  }
+
+  synchronized boolean isRouteSlow(long nowNanos) {
+    return slowRoute.isSlow(nowNanos);
   }
 
   synchronized void expediteBackground(long nowNanos) {
@@ -176,6 +181,7 @@ public final class RequestLimiter {
   }
 
   synchronized void release(Ticket ticket) {
+    slowRoute.recordAnswer(ticket.queue.loop.getMonotonicNanos() - ticket.startNanos);
     ticket.queue.inFlightCount--;
     if (ticket.queue.priority != Priority.RESERVED) {
       inFlightCount--;
@@ -241,6 +247,10 @@ public final class RequestLimiter {
     boolean isSubmittedStarted = false;
     for (Ticket ticket = selectTicket(nowNanos); ticket != null; ticket = selectTicket(nowNanos)) {
       recordStart(ticket, nowNanos);
+      ticket.startNanos = nowNanos;
+      if (ticket.isSmall) {
+        slowRoute.recordSmallRequest(nowNanos);
+      }
       if (ticket.equals(submitted)) {
         isSubmittedStarted = true;
       } else {

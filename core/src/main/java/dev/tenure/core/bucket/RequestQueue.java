@@ -21,6 +21,7 @@ final class RequestQueue {
     final long byteCount;
     final Runnable onStart;
     long number;
+    long startNanos;
     boolean isSmall;
 
     /** Whether an earlier attempt of its operation has failed. */

@@ -170,6 +170,7 @@ abstract sealed class GatewaySession extends RoutedWork
   /** Whether the session waits for a lookup that no fault of this node or its link delays. */
   final boolean hasHealthyLookup() {
     return context.isBucketWorking()
+        && !context.bucket.isRouteSlow()
         && (hasLocalLookup() || (lastLink != null && lastLink.isLookingUp(lastLinkId)));
   }
 

@@ -1,6 +1,7 @@
 package dev.tenure.core.session.routing;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.cluster.ReplicatedLog;
@@ -35,6 +36,7 @@ final class RoutingContext {
   final RandomGenerator random;
   final EventRecorder events;
   final Cluster cluster;
+  final BucketClient bucket;
   final RoutingConfig config;
   final EndpointDirectory directory;
   final OutputContext output;
@@ -68,6 +70,7 @@ final class RoutingContext {
     this.random = node.random();
     this.events = node.events();
     this.cluster = node.cluster();
+    this.bucket = node.objectBucket();
     this.config = config;
     owners = new OwnerCache(node);
     shardDirectories = List.of(directory);

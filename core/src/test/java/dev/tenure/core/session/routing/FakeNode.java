@@ -3,6 +3,7 @@ package dev.tenure.core.session.routing;
 import static dev.tenure.core.session.routing.PartialFakes.createFake;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.ClusterListener;
@@ -24,6 +25,7 @@ import dev.tenure.core.object.ownership.ObjectDirectory;
 import dev.tenure.core.object.ownership.ResidentObject;
 import dev.tenure.core.peer.LocalMessengers;
 import dev.tenure.core.peer.Messenger;
+import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.FrameTransport;
 import dev.tenure.core.port.PeerNetwork;
@@ -46,6 +48,11 @@ final class FakeNode implements ObjectDirectory<FakeNode.Resident> {
   final Messenger messenger;
   final Router router;
   final MemoryBudget budget;
+
+  /** Its reads find no key, after {@link #bucketLatency}. */
+  final BucketClient bucket;
+
+  Duration bucketLatency = Duration.ofMillis(20);
   ClusterListener listener;
   boolean isPaused;
   boolean isWithdrawn;
@@ -71,6 +78,13 @@ final class FakeNode implements ObjectDirectory<FakeNode.Resident> {
         new LocalMessengers(member.peer())
             .addMessenger(scheduler, createFake(FrameTransport.class, this));
     Cluster cluster = createFake(Cluster.class, this);
+    bucket =
+        new BucketClient(
+            createFake(Bucket.class, this),
+            scheduler,
+            fleet.random,
+            8,
+            BucketClient.Urgency.BACKGROUND);
     var context =
         new NodeContext(
             new ClusterIdentity(new UUID(0, 0), 1),
@@ -81,7 +95,7 @@ final class FakeNode implements ObjectDirectory<FakeNode.Resident> {
             fleet.events::add,
             messenger,
             cluster,
-            null,
+            bucket,
             null,
             null,
             new MemoryAccount(budget, scheduler),
@@ -103,6 +117,15 @@ final class FakeNode implements ObjectDirectory<FakeNode.Resident> {
 
   public void send(Address target, PeerNetwork.Lane lane, byte[] frame) {
     fleet.transmit(this, target.peer(), lane, frame);
+  }
+
+  public int getRequestEquivalentBytes() {
+    return Bucket.REQUEST_EQUIVALENT_BYTES;
+  }
+
+  public void get(String key, Consumer<Bucket.GetResult> callback) {
+    createFake(Scheduler.class, fleet)
+        .schedule(bucketLatency.toNanos(), () -> callback.accept(new Bucket.Absent()));
   }
 
   public Peer getLocalPeer() {

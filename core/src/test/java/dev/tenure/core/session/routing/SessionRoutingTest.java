@@ -288,6 +288,22 @@ final class SessionRoutingTest {
     assertThat(listIntervals(client)).containsExactly(1L, 0L);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 4000})
+  void announcesNoIntervalWhileTheRouteToTheBucketIsSlow(int latencyMillis) {
+    gateway.bucketLatency = Duration.ofMillis(latencyMillis);
+    gateway.bucket.get("head", _ -> {});
+    FakeClient client = openClientWithSlowLookup(gateway);
+    assertThat(listIntervals(client)).isEmpty();
+
+    gateway.bucketLatency = Duration.ofMillis(300);
+    gateway.bucket.get("head", _ -> {});
+    fleet.runFor(Duration.ofSeconds(1));
+    sendPing(client);
+
+    assertThat(listIntervals(client)).containsExactly(1L);
+  }
+
   private FakeClient openClientWithSlowLookup(FakeNode activating) {
     activating.lookupFailureDelay = Duration.ofSeconds(5);
     activating.redirectTarget = fleet.nodes.getLast();
