@@ -51,7 +51,7 @@ final class SocketAuthorization {
     authorize(token, purpose, onAdmitted, onFailure);
   }
 
-  private void authorize(
+  void authorize(
       String token,
       Authorizer.Purpose purpose,
       Consumer<Principal> onAdmitted,

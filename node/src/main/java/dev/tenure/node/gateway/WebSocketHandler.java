@@ -20,6 +20,7 @@ import dev.tenure.wire.ServerFrame;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -313,7 +314,7 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
     if (isHelloHeld()) {
       shard.heldSockets.add(this);
     } else {
-      authorizeHello(hello);
+      authorizeHello(hello, this::fail);
     }
   }
 
@@ -338,8 +339,21 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
   void releaseHello() {
     ClientFrame.Hello hello = hold == null ? null : hold.takeHello();
     if (hello != null && !isEnding() && connection.channel.isActive()) {
-      authorizeHello(hello);
+      authorizeHello(hello, this::rejectHeldHello);
     }
+  }
+
+  /**
+   * The token may have expired during the hold, while its Refresh waited behind the Hello. After
+   * {@code unauthorized} a client would erase its stored mirrors, or close.
+   */
+  private void rejectHeldHello(HostError error) {
+    fail(
+        error.hasCode(ErrorCode.UNAUTHORIZED)
+            ? HostError.of(
+                ErrorCode.TOKEN_EXPIRED,
+                "the token may have expired while the node was starting: " + error.message())
+            : error);
   }
 
   /** A sweep would be too late, because it takes several iterations of a busy shard. */
@@ -366,10 +380,13 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
     }
   }
 
-  private void authorizeHello(ClientFrame.Hello hello) {
+  private void authorizeHello(ClientFrame.Hello hello, Consumer<HostError> onRejected) {
     isAuthorizing = true;
     authorization.authorize(
-        hello.token(), Authorizer.Purpose.NEW_SOCKET, principal -> openSession(principal, hello));
+        hello.token(),
+        Authorizer.Purpose.NEW_SOCKET,
+        principal -> openSession(principal, hello),
+        onRejected);
   }
 
   void openSession(Principal principal, ClientFrame.@Nullable Hello hello) {

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Sockets at a node that restarts after a crash, and cannot write its lease yet. */
 final class StartingNodeTest {
   private static final String TARGET = "/objects/echo/a";
+  private static final String EXPIRED_TOKEN = "ann:0";
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   /** Between the renewal timeout of 5 s and the hold's timeout of 30 s. */
@@ -72,6 +73,31 @@ final class StartingNodeTest {
           "the optimizing compiler has a lower priority",
           TIMEOUT,
           () -> readNiceValue(node, "C2 Compiler") > readNiceValue(node, "java"));
+    }
+  }
+
+  @Test
+  void asksForAnotherTokenIfThatOfAHeldHelloIsRejected() throws IOException {
+    String target = "/objects/guarded/a";
+    try (LocalCluster cluster = startCluster(1)) {
+      LocalNode node = cluster.getNodes().getFirst();
+      killNodeWithSocket(node, target, () -> {});
+      startWithoutLeaseWrites(cluster, node);
+      Polling.waitUntil("the node holds sockets", TIMEOUT, () -> requestUpgrade(node) == 101);
+
+      try (RawConnection held = RawConnection.openSession(node, target, EXPIRED_TOKEN)) {
+        // The second Pong follows the Hello.
+        held.readFrame(ServerFrame.Pong.class);
+        held.readFrame(ServerFrame.Pong.class);
+        cluster.getEmulator().clearFaults();
+
+        assertThat(held.readFrame(ServerFrame.Close.class).error().code())
+            .isEqualTo("token_expired");
+      }
+      try (RawConnection next = RawConnection.openSession(node, target, EXPIRED_TOKEN)) {
+        assertThat(next.readFrame(ServerFrame.Close.class).error().code())
+            .isEqualTo("unauthorized");
+      }
     }
   }
 
@@ -152,7 +178,7 @@ final class StartingNodeTest {
       String faults =
           "{\"outage\": \"writes\", \"keyPrefix\": \"%sleases/\"}"
               .formatted(LocalCluster.KEY_PREFIX);
-      killNodeWithSocket(node, () -> cluster.getEmulator().setFaults(faults));
+      killNodeWithSocket(node, TARGET, () -> cluster.getEmulator().setFaults(faults));
       node.start();
       Polling.waitUntil(
           "the node has started its core",
@@ -185,11 +211,12 @@ final class StartingNodeTest {
   }
 
   private static void killNodeWithSocket(LocalNode node) throws IOException {
-    killNodeWithSocket(node, () -> {});
+    killNodeWithSocket(node, TARGET, () -> {});
   }
 
-  private static void killNodeWithSocket(LocalNode node, Runnable beforeKill) throws IOException {
-    try (RawConnection socket = RawConnection.openSession(node, TARGET, "")) {
+  private static void killNodeWithSocket(LocalNode node, String target, Runnable beforeKill)
+      throws IOException {
+    try (RawConnection socket = RawConnection.openSession(node, target, "ann:3600000")) {
       socket.readFrame(ServerFrame.Welcome.class);
       Polling.waitUntil(
           "the hints have an object",
