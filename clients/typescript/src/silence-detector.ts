@@ -9,6 +9,8 @@ const MIN_TICKS_PER_STALL = 6;
 const MIN_TICKS_PER_TIMEOUT = 6;
 /** A Ping is due this often, also during a download, which delays the node's own pings. */
 const PING_INTERVAL_MILLIS = 4000;
+/** Twice the longest interval between the Pongs of a node that defers its answers to Pings. */
+const MIN_DEFERRED_TIMEOUT_MILLIS = 3000;
 
 export interface SilenceListener {
   isAwaitingAnswer(): boolean;
@@ -32,6 +34,8 @@ export class SilenceDetector {
   isTransferring = false;
   /** Another socket would add to an overload, so a suspicion waits as it does in a transfer. */
   isNodeOverloaded = false;
+  /** Whether the last message had a Pong with id 0, so that a Ping draws no prompt answer. */
+  arePingsDeferred = false;
   readonly #timeoutMillis: number;
   readonly #roundTrip: RoundTripEstimate;
   readonly #listener: SilenceListener;
@@ -102,7 +106,8 @@ export class SilenceDetector {
     this.#silentMillis = this.#hasReceivedSinceTick ? 0 : this.#silentMillis + tickMillis;
     this.#millisSincePing += tickMillis;
     this.#hasReceivedSinceTick = false;
-    if (this.#silentMillis >= this.#timeoutMillis) {
+    const minTimeoutMillis = this.arePingsDeferred ? MIN_DEFERRED_TIMEOUT_MILLIS : 0;
+    if (this.#silentMillis >= Math.max(this.#timeoutMillis, minTimeoutMillis)) {
       this.#roundTrip.backOff();
       this.#listener.onTimeout();
     } else if (this.#silentTickCount === 0 && !this.#listener.isAwaitingAnswer()) {

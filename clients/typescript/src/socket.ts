@@ -220,6 +220,7 @@ export class FrameSocket {
         }
       }
     }
+    this.#silenceDetector.arePingsDeferred = hasUnreadInput;
     this.#silenceDetector.isTransferring =
       hasUnreadInput || this.#transferPingId > 0 || this.#assembler.hasIncompleteFrame;
   }

@@ -48,6 +48,23 @@ async function startClientOfSilentNode(livenessTimeoutMillis = 3_600_000) {
   return { client, silent, errorCodes, secondServer: second.server };
 }
 
+test('waits for the Pongs of a starting node although its timeout is shorter', async () => {
+  const { server, client } = await startClient({ livenessTimeoutMillis: 1000 });
+  const held = await server.acceptConnection();
+  held.answersPings = false;
+  await held.completeRoundTrip();
+  const errorCodes: unknown[] = [];
+  client.on('status', ({ error }) => errorCodes.push(error?.code));
+
+  held.sendFrame(PONG, 0);
+  await held.completeRoundTrip();
+  vi.advanceTimersByTime(1500);
+  expect(errorCodes).toEqual([]);
+
+  vi.advanceTimersByTime(2000);
+  expect(errorCodes).toContain('connection_timeout');
+});
+
 test('computes the scores of the specification', () => {
   expect(computeScore('https://A.example.com', 'board/plan')).toBe(2936642335);
   expect(computeScore('ws://127.0.0.1:7010/base/', 'board/a/b é+')).toBe(1765443631);

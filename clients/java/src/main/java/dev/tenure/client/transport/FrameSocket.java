@@ -261,6 +261,7 @@ final class FrameSocket implements Link.Handler, SilenceDetector.Handler {
       if (frame instanceof ServerFrame.Window window) {
         silenceDetector.setNodeOverloaded(window.intervalMillis() > 0);
       }
+      silenceDetector.setPingsDeferred(frame instanceof ServerFrame.Pong(long id) && id == 0);
       if (frame instanceof ServerFrame.Pong(long id)) {
         handlePong(id);
       } else if (frame != null) {

@@ -33,6 +33,9 @@ final class SilenceDetector {
   /** A Ping is due this often, also during a download, which delays the node's own pings. */
   private static final long PING_INTERVAL_MILLIS = 15_000;
 
+  /** Twice the longest interval between the Pongs of a node that defers its answers to Pings. */
+  private static final long MIN_DEFERRED_TIMEOUT_MILLIS = 3000;
+
   interface Handler {
     boolean isAwaitingAnswer();
 
@@ -61,6 +64,7 @@ final class SilenceDetector {
   private boolean hasReceivedSinceTick;
   private boolean isTransferring;
   private boolean isNodeOverloaded;
+  private boolean arePingsDeferred;
   private long stalledMillis;
   private long stallFactor = 1;
   private boolean isSilent;
@@ -137,6 +141,11 @@ final class SilenceDetector {
     isNodeOverloaded = overloaded;
   }
 
+  /** Sets whether the last frame was a Pong with id 0, so that a Ping draws no prompt answer. */
+  void setPingsDeferred(boolean deferred) {
+    arePingsDeferred = deferred;
+  }
+
   void recordCallSent() {
     if (isIdle) {
       start();
@@ -153,7 +162,8 @@ final class SilenceDetector {
     silentMillis = hasReceivedSinceTick ? 0 : silentMillis + tickMillis;
     millisSincePing += tickMillis;
     hasReceivedSinceTick = false;
-    if (silentMillis >= timeoutMillis) {
+    if (silentMillis
+        >= Math.max(timeoutMillis, arePingsDeferred ? MIN_DEFERRED_TIMEOUT_MILLIS : 0)) {
       handler.onTimeout();
     } else if (silentTickCount == 0 && !handler.isAwaitingAnswer()) {
       isIdle = true;

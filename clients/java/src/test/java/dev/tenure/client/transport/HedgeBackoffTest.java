@@ -24,6 +24,7 @@ final class HedgeBackoffTest {
 
   private final EmbeddedChannel loop = new EmbeddedChannel();
   private final List<FakeLink> openLinks = new ArrayList<>();
+  private Duration silenceTimeout = TransportOptions.DEFAULT_SILENCE_TIMEOUT;
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
@@ -106,6 +107,20 @@ final class HedgeBackoffTest {
     assertThat(listHedgesWhileAnsweringPings(Duration.ofSeconds(60), _ -> {})).isEmpty();
   }
 
+  @Test
+  void waitsForThePongsOfAStartingNodeAlthoughItsTimeoutIsShorter() {
+    silenceTimeout = Duration.ofSeconds(1);
+    connectToNode(0);
+    FakeLink held = openLinks.getFirst();
+
+    held.receiveFrame(new ServerFrame.Pong(0));
+    countRefusedHedges(Duration.ofMillis(1500));
+    assertThat(openLinks).contains(held);
+
+    countRefusedHedges(Duration.ofSeconds(2));
+    assertThat(openLinks).doesNotContain(held);
+  }
+
   private List<FakeLink> listHedgesWhileAnsweringPings(
       Duration duration, Consumer<FakeLink> onHedge) {
     var hedges = new ArrayList<FakeLink>();
@@ -130,7 +145,7 @@ final class HedgeBackoffTest {
         new TransportOptions(
             () -> urls,
             () -> "",
-            TransportOptions.DEFAULT_SILENCE_TIMEOUT,
+            silenceTimeout,
             FakeLink.createOptions(openLinks).linkFactory(),
             false,
             NodeOrder.HASHED);
