@@ -76,7 +76,7 @@ function createEarlierFile(sql: string): NodeCopy {
   return copy;
 }
 
-test("a worker's first deep recursion commits all of its finished statements, or none", () => {
+test("a worker's first deep recursion commits all of its finished statements, or none", async () => {
   const notes = createNotes();
   const nestedJson = '['.repeat(100) + ']'.repeat(100);
   let rowCount = 500;
@@ -96,6 +96,9 @@ test("a worker's first deep recursion commits all of its finished statements, or
 
   expect(notes.reload().query('SELECT count(*) FROM notes')).toEqual([rowCount]);
   expect(notes.reload().query('PRAGMA quick_check')).toEqual(['ok']);
+  await expectFailure('the committed rows', () =>
+    expect(rowCount, 'the committed rows').toBeGreaterThan(500),
+  );
 });
 
 test('after one interruption, deep recursion fails between statements', () => {
