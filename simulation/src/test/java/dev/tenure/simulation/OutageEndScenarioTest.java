@@ -43,9 +43,10 @@ class OutageEndScenarioTest {
     long backlogBytes = outage.intervals().getLast().backlogBytes();
 
     assertThat(recovery.intervals().get(3).backlogBytes()).isLessThan(backlogBytes / 10);
+    assertThat(recovery.getEventCount("simulated_queue_timeout")).isLessThan(50);
   }
 
-  /** No node is lost, since two recoverers' final segments alone overflow so small a store. */
+  /** No node is lost, so only the backlog loads the store. */
   @Test
   void shipsTheBacklogWithoutOverflowingTheQueueOfTheStore() {
     PhaseResult result =

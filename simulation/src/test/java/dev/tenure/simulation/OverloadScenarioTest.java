@@ -17,8 +17,6 @@ import org.junit.jupiter.api.Test;
 
 /** A bucket that is slow for all nodes, or a fault of one node, must not make others fail. */
 class OverloadScenarioTest {
-  private static final int SEED_COUNT = 10;
-
   @Test
   void activatesObjectsWhileEachBucketRequestTakesOverASecond() {
     runWithEachSeed(
@@ -162,9 +160,13 @@ class OverloadScenarioTest {
         });
   }
 
+  int getSeedCount() {
+    return 10;
+  }
+
   /** It ends at the first seed that fails. */
-  private static void runWithEachSeed(LongConsumer scenario) {
-    LongStream.rangeClosed(1, SEED_COUNT).forEach(scenario);
+  private void runWithEachSeed(LongConsumer scenario) {
+    LongStream.rangeClosed(1, getSeedCount()).forEach(scenario);
   }
 
   private static long countHealthyWithdrawals(long seed) {
