@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.CoreConfig;
-import dev.tenure.core.cluster.ClusterConfig;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.simulation.check.Command;
@@ -300,22 +299,9 @@ class BacklogScenarioTest {
 
   private static CoreConfig createConfig() {
     CoreConfig defaults = SimulationConfigs.createDefaultConfig();
-    ClusterConfig cluster = defaults.cluster();
     return new CoreConfig(
-        new ClusterConfig(
-            cluster.applicationVersion(),
-            Duration.ofSeconds(ClusterConfig.NODE_LEASE_SECONDS),
-            cluster.maxRevocationTimeout(),
-            cluster.recoveryGrace(),
-            cluster.suspicionTimeout(),
-            cluster.segmentInterval(),
-            MAX_LOG_BYTES / 2,
-            MAX_LOG_BYTES / 4,
-            cluster.targetLogAge(),
-            MAX_LOG_BYTES,
-            MAX_LOG_BYTES,
-            FILE_BYTES,
-            cluster.maxFormat()),
+        SimulationConfigs.createNodeClusterConfig(
+            MAX_LOG_BYTES / 2, MAX_LOG_BYTES / 4, MAX_LOG_BYTES, FILE_BYTES),
         defaults.activation(),
         defaults.actor(),
         defaults.routing());

@@ -218,20 +218,8 @@ class RecoveryMemoryScenarioTest {
     ClusterConfig cluster = defaults.cluster();
     long logBytes = BUDGET_BYTES / 12;
     return new CoreConfig(
-        new ClusterConfig(
-            cluster.applicationVersion(),
-            Duration.ofSeconds(ClusterConfig.NODE_LEASE_SECONDS),
-            cluster.maxRevocationTimeout(),
-            cluster.recoveryGrace(),
-            cluster.suspicionTimeout(),
-            cluster.segmentInterval(),
-            cluster.maxSegmentBytes(),
-            logBytes / 4,
-            cluster.targetLogAge(),
-            logBytes,
-            logBytes,
-            cluster.journalFileBytes(),
-            cluster.maxFormat()),
+        SimulationConfigs.createNodeClusterConfig(
+            cluster.maxSegmentBytes(), logBytes / 4, logBytes, cluster.journalFileBytes()),
         defaults.activation(),
         defaults.actor(),
         defaults.routing());

@@ -15,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -126,10 +125,11 @@ class BucketSessionTest {
     public void delete(String key, Consumer<DeleteResult> callback) {}
   }
 
-  private final class SimulatedEnvironment implements CommandEnvironment {
+  private final class SimulatedEnvironment extends WorldEnvironment {
     private final Bucket bucket;
 
     SimulatedEnvironment(Bucket bucket) {
+      super(world);
       this.bucket = bucket;
     }
 
@@ -155,26 +155,6 @@ class BucketSessionTest {
     @Override
     public AdminResponse sendAdminRequest(HttpRequest request, Duration timeout) {
       throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public long getWallMillis() {
-      return world.getWallMillis();
-    }
-
-    @Override
-    public long getMonotonicNanos() {
-      return world.getNowNanos();
-    }
-
-    @Override
-    public RandomGenerator getRandom() {
-      return world.getRandom();
-    }
-
-    @Override
-    public void startTask(Runnable task) {
-      task.run();
     }
   }
 }

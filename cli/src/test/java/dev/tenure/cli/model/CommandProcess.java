@@ -1,8 +1,8 @@
 package dev.tenure.cli.model;
 
 import dev.tenure.cli.Main;
-import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.cli.common.ForwardingBucket;
+import dev.tenure.cli.common.WorldEnvironment;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.node.admin.ObjectCommandRequest;
@@ -28,14 +28,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
  * One run of the {@code tenure} command, on a coroutine, against the simulated fleet and stores.
  */
-final class CommandProcess implements CommandEnvironment {
+final class CommandProcess extends WorldEnvironment {
   static final int NEVER_KILLED = Integer.MAX_VALUE;
 
   private static final int KILLED_EXIT_CODE = 137;
@@ -67,6 +66,7 @@ final class CommandProcess implements CommandEnvironment {
 
   /** The process is killed when it blocks for the {@code waitCount}th time, at the latest. */
   CommandProcess(Deployment deployment, int waitCount) {
+    super(deployment.world);
     this.deployment = deployment;
     this.world = deployment.world;
     this.remainingWaitCount = waitCount;
@@ -140,26 +140,6 @@ final class CommandProcess implements CommandEnvironment {
         yield new AdminResponse(error.getHttpStatus(), error.code() + ": " + error.message());
       }
     };
-  }
-
-  @Override
-  public long getWallMillis() {
-    return world.getWallMillis();
-  }
-
-  @Override
-  public long getMonotonicNanos() {
-    return world.getNowNanos();
-  }
-
-  @Override
-  public RandomGenerator getRandom() {
-    return world.getRandom();
-  }
-
-  @Override
-  public void startTask(Runnable task) {
-    task.run();
   }
 
   @Override

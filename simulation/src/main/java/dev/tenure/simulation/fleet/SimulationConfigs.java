@@ -111,6 +111,26 @@ public final class SimulationConfigs {
         RoutingConfig.createDefault());
   }
 
+  /** Returns the default timeouts, with a real node's lease duration, and the given sizes. */
+  public static ClusterConfig createNodeClusterConfig(
+      int maxSegmentBytes, long targetLogBytes, long maxLogBytes, int journalFileBytes) {
+    ClusterConfig cluster = ClusterConfig.createDefault();
+    return new ClusterConfig(
+        cluster.applicationVersion(),
+        Duration.ofSeconds(ClusterConfig.NODE_LEASE_SECONDS),
+        cluster.maxRevocationTimeout(),
+        cluster.recoveryGrace(),
+        cluster.suspicionTimeout(),
+        cluster.segmentInterval(),
+        maxSegmentBytes,
+        targetLogBytes,
+        cluster.targetLogAge(),
+        maxLogBytes,
+        maxLogBytes,
+        journalFileBytes,
+        cluster.maxFormat());
+  }
+
   private static ClusterConfig drawClusterConfig(World world, Duration recoveryGrace) {
     int targetLogBytes = drawOneOf(world, 2 << 10, 16 << 10, 1 << 20);
     int revocationSeconds = drawOneOf(world, 3, 5, 10);

@@ -8,9 +8,9 @@ import dev.tenure.core.object.ownership.ActivationConfig;
 import dev.tenure.core.session.routing.RoutingConfig;
 import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.simulation.fleet.SimulationConfigs;
 import dev.tenure.simulation.port.BucketCapacity;
 import dev.tenure.simulation.port.World;
-import java.time.Duration;
 
 /**
  * A scaled-down fleet of whiteboards. At full size, 40,000 boards share a bucket that carries
@@ -61,20 +61,11 @@ public record OverloadModel(int nodeCount, int boardsPerNode, double capacityFac
   private ClusterConfig createClusterConfig() {
     ClusterConfig cluster = ClusterConfig.createDefault();
     long maxLogBytes = (1L << 30) / BYTE_SCALE * boardsPerNode / 667;
-    return new ClusterConfig(
-        cluster.applicationVersion(),
-        Duration.ofSeconds(ClusterConfig.NODE_LEASE_SECONDS),
-        cluster.maxRevocationTimeout(),
-        cluster.recoveryGrace(),
-        cluster.suspicionTimeout(),
-        cluster.segmentInterval(),
+    return SimulationConfigs.createNodeClusterConfig(
         cluster.maxSegmentBytes() / BYTE_SCALE,
         maxLogBytes * 5 / 12,
-        cluster.targetLogAge(),
         maxLogBytes,
-        maxLogBytes,
-        cluster.journalFileBytes() / BYTE_SCALE,
-        cluster.maxFormat());
+        cluster.journalFileBytes() / BYTE_SCALE);
   }
 
   private static ActivationConfig createActivationConfig() {

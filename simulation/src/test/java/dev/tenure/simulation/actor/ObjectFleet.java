@@ -13,6 +13,7 @@ import dev.tenure.core.cluster.ClusterConfig;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.log.segment.SegmentReader;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.object.actor.Actor;
 import dev.tenure.core.object.actor.Application;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.object.model.ActorConfig;
@@ -186,6 +187,10 @@ final class ObjectFleet {
       assertThat(findResidentOwner(objectId)).as("the owner after %s", answer).isPresent();
     }
     return findResidentOwner(objectId).orElseThrow();
+  }
+
+  Actor findActor(ObjectId objectId) {
+    return findOwner(objectId).getCore().getShard(objectId).getObjectHost().findResident(objectId);
   }
 
   Optional<SimulatedNode> findResidentOwner(ObjectId objectId) {

@@ -129,13 +129,6 @@ class SalvagedAlarmAndPinTest {
   }
 
   private StateView readState() {
-    return objects
-        .findOwner(FIRST)
-        .getCore()
-        .getShard(FIRST)
-        .getObjectHost()
-        .findResident(FIRST)
-        .getOwned()
-        .getState();
+    return objects.findActor(FIRST).getOwned().getState();
   }
 }

@@ -11,7 +11,6 @@ import dev.tenure.api.Position;
 import dev.tenure.api.Salvage;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.ObjectKey;
-import dev.tenure.core.object.actor.Actor;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
@@ -122,7 +121,7 @@ class SalvagedMessageTest {
             List.of(new Operation.Append("a", toBytes("3")), receipt)));
 
     assertThat(fleet.get(SECOND, "get").body()).isEqualTo("a=12");
-    StateView state = findActor(SECOND).getOwned().getState();
+    StateView state = fleet.findActor(SECOND).getOwned().getState();
     assertThat(SalvageMarks.isApplied(state, LateDiskTest.createAppend(last, 1))).isTrue();
     assertThat(SalvageMarks.isApplied(state, LateDiskTest.createAppend(last, 2))).isFalse();
   }
@@ -178,15 +177,6 @@ class SalvagedMessageTest {
     }
     assertThat(fleet.executeCommand(objectId, new ObjectCommand.DeliverSalvage(records)))
         .isInstanceOf(ObjectCommand.Done.class);
-  }
-
-  private Actor findActor(ObjectId objectId) {
-    return fleet
-        .findOwner(objectId)
-        .getCore()
-        .getShard(objectId)
-        .getObjectHost()
-        .findResident(objectId);
   }
 
   private UUID getClusterId() {

@@ -192,16 +192,7 @@ class ScriptSalvageTest {
 
   private String readValue(String key) {
     objects.get(FIRST, "");
-    return toText(
-        objects
-            .findOwner(FIRST)
-            .getCore()
-            .getShard(FIRST)
-            .getObjectHost()
-            .findResident(FIRST)
-            .getOwned()
-            .getState()
-            .getValue(key));
+    return toText(objects.findActor(FIRST).getOwned().getState().getValue(key));
   }
 
   private void sendCommits(

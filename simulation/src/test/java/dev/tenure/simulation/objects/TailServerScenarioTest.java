@@ -34,16 +34,10 @@ class TailServerScenarioTest {
   @Test
   void asksAServerAgainAfterATimeout() {
     var notes = new NoteFleet(8);
-    List<ObjectId> ids = killOwnerOfTails(notes, 200);
-    var faults = new FrameFaults();
-    faults.blockedLane = Lane.BULK;
-    SimulatedNetwork network = notes.fleet.getNetwork();
-    notes.fleet.getNodes().forEach(node -> network.setFrameFaults(node.getIndex(), faults));
+    List<ObjectId> ids = requestTailsFromUnreachableServers(notes);
 
-    notes.fleet.runFor(Duration.ofMillis(500));
-    ids.forEach(id -> notes.submit(id, "GET", "key", "", null, _ -> {}));
     notes.fleet.runFor(Duration.ofSeconds(7));
-    network.unblockLinks();
+    notes.fleet.getNetwork().unblockLinks();
 
     assertThat(ids).allMatch(id -> notes.get(id, "key").equals(id.name()));
     assertThat(notes.getEventCount("closed_log_read")).isZero();
@@ -52,14 +46,7 @@ class TailServerScenarioTest {
   @Test
   void readsSegmentsIfNoServerIsReachable() {
     var notes = new NoteFleet(8);
-    List<ObjectId> ids = killOwnerOfTails(notes, 200);
-    var faults = new FrameFaults();
-    faults.blockedLane = Lane.BULK;
-    SimulatedNetwork network = notes.fleet.getNetwork();
-    notes.fleet.getNodes().forEach(node -> network.setFrameFaults(node.getIndex(), faults));
-
-    notes.fleet.runFor(Duration.ofMillis(500));
-    ids.forEach(id -> notes.submit(id, "GET", "key", "", null, _ -> {}));
+    requestTailsFromUnreachableServers(notes);
 
     notes.fleet.runUntil(
         "a log is read", () -> notes.getEventCount("closed_log_read") > 0, Duration.ofSeconds(20));
@@ -107,6 +94,18 @@ class TailServerScenarioTest {
         "the logs are drained", () -> notes.getEventCount("log_drained") == 7, NoteFleet.TIMEOUT);
     assertThat(notes.getEventCount("closed_log_read")).isOne();
     assertThat(notes.getEventCount("drain_started")).isEqualTo(7);
+  }
+
+  private static List<ObjectId> requestTailsFromUnreachableServers(NoteFleet notes) {
+    List<ObjectId> ids = killOwnerOfTails(notes, 200);
+    var faults = new FrameFaults();
+    faults.blockedLane = Lane.BULK;
+    SimulatedNetwork network = notes.fleet.getNetwork();
+    notes.fleet.getNodes().forEach(node -> network.setFrameFaults(node.getIndex(), faults));
+
+    notes.fleet.runFor(Duration.ofMillis(500));
+    ids.forEach(id -> notes.submit(id, "GET", "key", "", null, _ -> {}));
+    return ids;
   }
 
   /** Returns the objects of the node that was killed, each of which has a tail. */
