@@ -39,3 +39,28 @@ new one is as strict. Each **weaker** item went to its author. A second reading,
 | `Operator`, `FinalCheck` | A restored cluster may lack a pending deletion; `release` precedes a repair | As strict | The first follows the product, and `checkCut` still demands every earlier write. |
 | `typescript.md`: transactions | Code that a `storage.transaction` wakes may run before its end, and a rollback then resets the object | Weaker | No other event was to run meanwhile. It needs a known issue. |
 | `limits.md`, `http.md`, and the other pages | Past senders do not count; the same 40,000 keys | As strict | No documented limit is lower. The new limits on SQL patterns and depth are Cloudflare's. |
+
+## Third reading, through commit `c8484a02`
+
+Another independent model read each later commit that changed lines of a test, checker, fault or Spin model, and five earlier changes.
+Where a form looked weaker, it ran the earlier one on that day's code. **Intended** means that a change of the product requires the new form.
+
+| Test | Change | Verdict | Reason, or remedy |
+|---|---|---|---|
+| `OverloadScenarioTest` | 100 seeds became 10 | Weaker; restored as a long test | Seeds 11 to 100 pass in all six scenarios, in 167 s on four busy cores. `LongOverloadScenarioTest` runs them. |
+| `OutageEndScenarioTest` | Under 50 timeouts only if no node is lost | Weaker; restored | With a lost node, five seeds have 0 to 4. |
+| `ImageRefreshTest` | No restart after a purge | Weaker; restored by its author | |
+| `database.test.ts`, recursion | Keeps its statements only after an interruption | Weaker; expected failure | The earlier form failed 3 of 3 runs, and passes with the check of 64 KiB. The known issue now includes it. |
+| `RestartsBesideBucketLoss` | With two zones, the restarts wait for the zone's timeout | Weaker; a known issue | Without the wait, 1 of 112 such seeds stalls: all processes that the follower knows have ended. `FollowerWithoutBucketTest` has that expected failure. |
+| `StartingNodeTest` | Only the lease's writes fail | Intended | A write outage now ends the hold, which a new test asserts. The refusal after a closed log can no longer come from that end. |
+| `InheritanceTest` | No inheritance after 25 s of failing head reads | Intended | The earlier form gets its answer, and fails only on the count of inherited objects. `SuccessionScenarioTest` has the busy bucket. |
+| `LookupCostTest` | Throttling in place of failing writes | Intended | Errors now refuse a lookup after 1 s, which a new test asserts. |
+| `PartialFailureScenarioTest` | The log's writes fail too | Intended | Only a stall leads to a probe. The assertions are unchanged, and the fault is larger. |
+| `RestoreHandlerTest`, `RetentionClockTest`, `SocketAdmissionTest`, `SuccessionScenarioTest` | A second restore is refused; a stored lag; holds; no choice of indexed copies | Intended | Each asserts the new behavior exactly. |
+| `database.test.ts`, FTS5; `offline-store.test.ts` | A purge erases the words, not the deletion; a blocked tab's write is taken over | Intended | `extensions.test.ts` has the purge. The order and the single application are asserted. |
+| `extensions.test.ts`, FTS5 | The expected failure moved to the retained history | As strict | The earlier assertion is now a plain one. |
+| `ChunkReceiverTest`, `ErasureRequestTest`, `differences.ts` | Expected failures deleted | As strict | `AccessTest`, `ErasureDuringCutTest` and `behaviour.test.ts` assert the fixes. |
+| `SocketMoveTest.movesNoObjectWhile*` | Deleted | As strict | By its author, it passed without the fix. Only `MovePlannerTest` covers the pause. |
+| `MemoryStressTest` | A blocking socket in place of the JDK's WebSocket | As strict | The timeout and the accepted answers are the same, and a silent node still fails it. |
+| `ObjectFleet.loseWrites`, `extensions.test.ts` (SIGSTOP) | Wait until the fault is complete | As strict | |
+| `SalvageEditTest`, `CongestedRecoveryTest`, `HibernationInOutageTest`, `BucketSessionTest`, `ReplacedHistoryTest`, `holds.pml`, and the others | More cases, lower bounds, or new signatures | As strict | |
