@@ -17,5 +17,5 @@ A node that withdraws ends its incarnation, so the next one's key shows that it 
 
 - A revoked owner that is cut off with a follower, from its peers and from the bucket, serves until its lease expires. The creator sees a log that waits for two disks, as after two crashes,
   beside which the fault budget promises that other objects carry on.
-- A member can claim the object after it has answered, or before the creator has listed it. The keys would have to be written and lost within that time.
+- A member can claim the object before the creator has listed it, or [after it has answered](../bugs/rival-creators-after-a-lost-head.md) if one of them runs 0.3.0. The keys would have to be written and lost within that time.
 - A silent member has no permit, because it runs 0.3.0 or the bucket has lost that key too. It is skipped after 5 s.

@@ -198,11 +198,9 @@ class LostHeadTest extends DamageFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "the number of owners")
   void createsNoSecondOwnerBesideOneThatHasClaimedSinceItsAnswer() {
     SimulatedNode creator = objects.fleet.getNodes().getFirst();
     creator.getBucketFaults().unavailablePrefix = "history/";
-    // A creator that waits for 300 ms asks again.
     activateOn(creator);
     objects.runFor(Duration.ofMillis(30));
     SimulatedNode owner = objects.fleet.getNodes().getLast();

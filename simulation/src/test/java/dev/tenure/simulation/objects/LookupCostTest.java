@@ -302,6 +302,31 @@ class LookupCostTest {
     assertThat(countRequests(notes, "GET history")).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 40})
+  void createsAnObjectOnceForSocketsOnAllNodes(int frameDelayMillis) {
+    var notes = new NoteFleet(12);
+    var faults = new FrameFaults();
+    faults.delayNanos = Duration.ofMillis(frameDelayMillis).toNanos();
+    for (SimulatedNode node : notes.fleet.getNodes()) {
+      node.getBucketFaults().hasS3Latency = true;
+      notes.fleet.getNetwork().setFrameFaults(node.getIndex(), faults);
+    }
+    resetCounts(notes);
+
+    for (int index = 0; index < 20; index++) {
+      ObjectId id = NoteFleet.getId(index);
+      long startNanos = notes.world.getNowNanos();
+      waitUntilAttached(
+          notes,
+          notes.fleet.getNodes().stream().map(node -> connect(notes, id, node::equals)).toList());
+      assertThat(Duration.ofNanos(notes.world.getNowNanos() - startNanos))
+          .isLessThan(Duration.ofSeconds(4));
+    }
+
+    assertThat(notes.getEventCount("claim_replaced")).isZero();
+  }
+
   /** Each object runs on the node of its socket, which has seen its write. */
   private static List<SimulatedClient> openSockets(
       NoteFleet notes, int count, Predicate<SimulatedNode> nodeFilter) {

@@ -43,6 +43,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -116,7 +117,12 @@ public final class ObjectHost<R extends ResidentObject>
       NodeContext node, ActivationConfig config, ResidentFactory<R> factory, Placement placement) {
     host = HostContext.create(node, config, factory, placement);
     drainer = new LogDrainer(host);
-    commands = new ObjectCommands<>(host, this, this::findObject, this::reportLostHead);
+    commands =
+        new ObjectCommands<>(
+            host,
+            this,
+            this::findObject,
+            id -> reportLostHead(id, host.cluster().getLocalPeer().processId()));
   }
 
   /** Registers with the cluster. It is called before the cluster starts its first incarnation. */
@@ -145,7 +151,7 @@ public final class ObjectHost<R extends ResidentObject>
         host,
         this::findObject,
         this::reportLostHead,
-        id -> current != null && current.locator().isAcquiring(id));
+        (id, processId) -> current != null && current.locator().isAcquiring(id, processId));
     host.images().loadIndex();
     if (host.node().shardIndex() == 0) {
       new HoldSweeper(host.backgroundStore(), () -> current != null).scheduleSweep();
@@ -341,9 +347,9 @@ public final class ObjectHost<R extends ResidentObject>
     return current == null ? null : current.ownership().findObject(objectId);
   }
 
-  private void reportLostHead(ObjectId objectId) {
+  private void reportLostHead(ObjectId objectId, UUID askingProcessId) {
     if (current != null) {
-      current.locator().reportLostHead(objectId);
+      current.locator().reportLostHead(objectId, askingProcessId);
     }
   }
 

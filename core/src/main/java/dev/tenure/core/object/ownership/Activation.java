@@ -30,6 +30,7 @@ import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -127,6 +128,7 @@ public final class Activation<R extends ResidentObject> {
   /** Null while the head is that of a handover. */
   private @Nullable HeadWitness witness;
 
+  private final RivalCreators rivals;
   private final LoadMemory memory;
   private final ActivationQueue.Ticket ticket;
   private Cancellable revocationTimer = Cancellable.NONE;
@@ -159,6 +161,7 @@ public final class Activation<R extends ResidentObject> {
     memory.setStore(prioritized);
     this.store = prioritized.withHeadMemory(this::reserveHead);
     this.replacer = new HeadReplacer(host, store, key);
+    this.rivals = new RivalCreators(ownership, id);
     this.id = id;
     this.key = key;
     this.placer = placer;
@@ -203,8 +206,14 @@ public final class Activation<R extends ResidentObject> {
     callback.accept(Locator.createFailure(ErrorCode.UNAVAILABLE, "no request waits for " + id));
   }
 
-  void forbidInheritance() {
+  /** See {@link RivalCreators#precedes}. */
+  boolean precedesCreator(UUID processId) {
+    return rivals.precedes(processId);
+  }
+
+  void recordDenial(UUID askingProcessId) {
     searchStartNanos = null;
+    rivals.addRival(askingProcessId);
   }
 
   /** Clients that have left the queue retry on other nodes, each of which would read the head. */
@@ -256,6 +265,8 @@ public final class Activation<R extends ResidentObject> {
     if (isCancelled) {
       return;
     }
+    // A search can end while its reads or its questions continue.
+    isCancelled = !(result instanceof HeadSearch.HeadFound);
     switch (result) {
       case HeadSearch.HeadFound(HeadStatus.Intact status) -> {
         witness = status.witness();
@@ -756,6 +767,20 @@ public final class Activation<R extends ResidentObject> {
                   claim(stored, history, schemaVersion, prepareHead);
                 }
               });
+      return;
+    }
+    if (stored.etag() == null && !rivals.isEmpty()) {
+      rivals.askRivals(
+          found -> {
+            if (found.owner().isPresent()) {
+              reportOwner(found.owner().get());
+            } else if (found.silent().isPresent() || found.isDelayed()) {
+              isSearching = true;
+              searchHead();
+            } else {
+              claim(stored, history, schemaVersion, prepareHead);
+            }
+          });
       return;
     }
     isClaiming = true;

@@ -47,10 +47,23 @@ record HeadSearch(
   /** {@code onHeadRead} runs before the search waits for a peer. */
   void start(Runnable onHeadRead) {
     var finding = new Pending<OwnerSearch.Finding>();
+    var isSettled = new Pending<Boolean>();
+    isSettled.await(_ -> onHeadRead.run());
+    // The remaining reads could only lead to the same owner.
+    finding.await(
+        found -> {
+          if (found.owner().isPresent() && !isSettled.isComplete() && !isCancelled.getAsBoolean()) {
+            isSettled.complete(true);
+            callback.accept(new OwnerFound(found.owner().get()));
+          }
+        });
     classifyHead(
         () -> ownership.getOwnerSearch().findOwnerWithoutWitness(id, finding::complete),
         status -> {
-          onHeadRead.run();
+          if (isSettled.isComplete()) {
+            return;
+          }
+          isSettled.complete(true);
           switch (status) {
             case Damaged damaged when ownership.getRefusedObjects().get(id) != null ->
                 refuseObject(damaged);

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -185,18 +186,23 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
   }
 
   /** Whether this incarnation may start the object without reading its head again. */
-  public boolean isAcquiring(ObjectId objectId) {
-    return isClaiming(objectId) || ownership.expectsTransfer(objectId);
+  public boolean isAcquiring(ObjectId objectId, UUID askingProcessId) {
+    Lookup lookup = lookups.get(objectId);
+    return isClaiming(objectId)
+        || ownership.expectsTransfer(objectId)
+        || (lookup != null
+            && lookup.activation != null
+            && lookup.activation.precedesCreator(askingProcessId));
   }
 
   /**
    * Another node or a command may act on this node's denial of the object, so no earlier read of
-   * its head is inherited (R22).
+   * its head is inherited (R22), and a creation asks that process again (R18).
    */
-  public void reportLostHead(ObjectId objectId) {
+  public void reportLostHead(ObjectId objectId, UUID askingProcessId) {
     Lookup lookup = lookups.get(objectId);
     if (lookup != null && lookup.activation != null) {
-      lookup.activation.forbidInheritance();
+      lookup.activation.recordDenial(askingProcessId);
     }
   }
 

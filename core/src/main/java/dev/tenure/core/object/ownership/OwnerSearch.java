@@ -23,7 +23,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -78,28 +81,34 @@ public final class OwnerSearch {
     this.windowStartNanos = host.scheduler().getMonotonicNanos();
   }
 
-  /** An owner that is told of an absent head writes its head at once. That restores it. */
+  /**
+   * An owner that is told of an absent head writes its head at once. That restores it.
+   *
+   * @param onLostHead gets an object that this node does not hold, and the asking process's id
+   */
   public static void registerHandler(
       HostContext<?> host,
       Function<ObjectId, @Nullable ClaimedObject<?>> findObject,
-      Consumer<ObjectId> onLostHead,
-      Predicate<ObjectId> isAcquiring) {
+      BiConsumer<ObjectId, UUID> onLostHead,
+      BiPredicate<ObjectId, UUID> isAcquiring) {
     host.node()
         .messenger()
         .registerCall(
             Service.OWNER_SEARCH,
-            (_, request, reply) -> {
+            (sender, request, reply) -> {
               ObjectId objectId = Fields.readObjectId(request);
               ClaimedObject<?> object = findObject.apply(objectId);
               boolean isHeadAbsent = request.readBoolean();
+              // The sender may be an intermediary. Releases up to 0.3.0 name no process.
+              UUID processId = request.hasRemaining() ? request.readUuid() : sender.processId();
               if (object != null && isHeadAbsent) {
                 object.rewriteHead();
               } else if (isHeadAbsent) {
-                onLostHead.accept(objectId);
+                onLostHead.accept(objectId, processId);
               }
               boolean isOwner =
                   isHeadAbsent
-                      ? object != null || isAcquiring.test(objectId)
+                      ? object != null || isAcquiring.test(objectId, processId)
                       : object != null && object.isRunning();
               reply.accept(new ByteWriter(1).writeBoolean(isOwner));
             });
@@ -143,6 +152,11 @@ public final class OwnerSearch {
    * or is revoked, apart from those whose permit shows that they hold no object.
    */
   void findOwnerWithoutWitness(ObjectId objectId, Consumer<Finding> callback) {
+    findOwnerAmong(objectId, _ -> true, callback);
+  }
+
+  /** Like {@link #findOwnerWithoutWitness}, for the peers whose process id {@code isAsked}. */
+  void findOwnerAmong(ObjectId objectId, Predicate<UUID> isAsked, Consumer<Finding> callback) {
     var finding = new Pending<Finding>();
     finding.await(callback);
     var slowPeers = new HashSet<Member>();
@@ -150,7 +164,7 @@ public final class OwnerSearch {
     List<Member> initialMembers = host.cluster().getMembers();
     boolean hadFormerMembers = !host.cluster().getFormerMembers().isEmpty();
     Countdown.runAll(
-        listPeers(host),
+        listPeers(host).stream().filter(member -> isAsked.test(member.peer().processId())).toList(),
         (member, onReplied) ->
             askPossibleOwner(
                 objectId,
@@ -266,7 +280,7 @@ public final class OwnerSearch {
                 new IndirectCaller.Path(
                     Address.ofObject(member.peer(), objectId), intermediary.peer()),
                 Service.OWNER_SEARCH,
-                encodeRequest(objectId, false),
+                encodeRequest(host, objectId, false),
                 TIMEOUT_NANOS - DIRECT_TIMEOUT_NANOS,
                 reply -> {
                   onReply.accept(decodeAnswer(host, reply));
@@ -357,7 +371,7 @@ public final class OwnerSearch {
                     caller.call(
                         path,
                         Service.OWNER_SEARCH,
-                        encodeRequest(objectId, true),
+                        encodeRequest(host, objectId, true),
                         TIMEOUT_NANOS,
                         reply -> answer.complete(decodeAnswer(host, reply))),
                 () -> answer.complete(Answer.SILENT)));
@@ -382,10 +396,11 @@ public final class OwnerSearch {
     return Answer.OWNER;
   }
 
-  private static ByteWriter encodeRequest(ObjectId objectId, boolean isHeadAbsent) {
+  private static ByteWriter encodeRequest(
+      HostContext<?> host, ObjectId objectId, boolean isHeadAbsent) {
     var request = new ByteWriter();
     Fields.writeObjectId(objectId, request);
-    return request.writeBoolean(isHeadAbsent);
+    return request.writeBoolean(isHeadAbsent).writeUuid(host.cluster().getLocalPeer().processId());
   }
 
   private static List<Member> listPeers(HostContext<?> host) {
@@ -402,7 +417,7 @@ public final class OwnerSearch {
             Address.ofObject(member.peer(), objectId),
             PeerNetwork.Lane.INTERACTIVE,
             Service.OWNER_SEARCH,
-            encodeRequest(objectId, isHeadAbsent),
+            encodeRequest(host, objectId, isHeadAbsent),
             isHeadAbsent ? DIRECT_TIMEOUT_NANOS : TIMEOUT_NANOS,
             reply -> callback.accept(decodeAnswer(host, reply)));
   }
