@@ -40,7 +40,7 @@ new one is as strict. Each **weaker** item went to its author. A second reading,
 | `typescript.md`: transactions | Code that a `storage.transaction` wakes may run before its end, and a rollback then resets the object | Weaker | No other event was to run meanwhile. It needs a known issue. |
 | `limits.md`, `http.md`, and the other pages | Past senders do not count; the same 40,000 keys | As strict | No documented limit is lower. The new limits on SQL patterns and depth are Cloudflare's. |
 
-## Third reading, through commit `c8484a02`
+## Third reading, through commit `6cb359c1`
 
 Another independent model read each later commit that changed lines of a test, checker, fault or Spin model, and five earlier changes.
 Where a form looked weaker, it ran the earlier one on that day's code. **Intended** means that a change of the product requires the new form.
