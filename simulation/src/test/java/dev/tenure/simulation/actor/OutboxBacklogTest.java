@@ -15,6 +15,7 @@ import dev.tenure.core.object.actor.Actor;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.port.BucketFaults.Outage;
 import dev.tenure.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
@@ -119,6 +120,28 @@ class OutboxBacklogTest {
 
     assertThat(receivedBySecond).as("the messages of the healthy target").containsExactly(0);
     assertThat(findSender().getStatus().pendingMessageCount()).isEqualTo(64);
+  }
+
+  @Test
+  @ExpectedFailure(message = "the messages after the outage")
+  void deliversSoonAfterALongBucketOutage() {
+    fleet.post(FIRST, "put a 1");
+    setOutage(Outage.ERROR);
+    assertThat(fleet.post(FIRST, "send second 0").status()).isEqualTo(200);
+    fleet.runFor(Duration.ofSeconds(220));
+    assertThat(receivedBySecond).isEmpty();
+
+    setOutage(Outage.NONE);
+    fleet.runFor(Duration.ofSeconds(30));
+    List<Integer> receivedEarly = List.copyOf(receivedBySecond);
+    fleet.runFor(Duration.ofSeconds(256));
+
+    assertThat(receivedBySecond).containsExactly(0);
+    assertThat(receivedEarly).as("the messages after the outage").containsExactly(0);
+  }
+
+  private void setOutage(Outage outage) {
+    fleet.fleet.getNodes().forEach(node -> node.getBucketFaults().outage = outage);
   }
 
   @Test
