@@ -24,4 +24,4 @@ allowed for every object, because a missing image is a known issue. An object wh
 
 - Budgets of 0.5 to 4 MiB beside a log of 4 MiB in the heap failed 12 of 50 seeds with `overloaded`. No node has such a log, so it is now an eighth of the budget. On a small disk the budget is
   32 MiB instead, because a full log makes writes wait by design. A small journal disk thus meets a small memory limit, but not a small budget.
-- One seed was not served within 38 s of the outage's end. A deleted object waited for its outbox, whose backoff had reached 51 s. The final timeout now includes that delay.
+- One seed was not served within 38 s of the outage's end. A deleted object waited for its outbox, whose backoff had reached 51 s. I first added that delay to the final timeout, which hid [a bug](../bugs/outbox-backoff-outlasts-an-outage.md).

@@ -52,7 +52,7 @@ Where a form looked weaker, it ran the earlier one on that day's code. **Intende
 | `ImageRefreshTest` | No restart after a purge | Weaker; restored by its author | |
 | `database.test.ts`, recursion | Keeps its statements only after an interruption | Weaker; expected failure | The earlier form failed 3 of 3 runs, and passes with the check of 64 KiB. The known issue now includes it. |
 | `RestartsBesideBucketLoss` | With two zones, the restarts wait for the zone's timeout | Weaker; a known issue | Without the wait, 1 of 112 such seeds stalls: all processes that the follower knows have ended. `FollowerWithoutBucketTest` has that expected failure. |
-| `OutageRun`, final timeout | Includes the outbox's longest backoff | Weaker; expected failure | It hid [a late delivery](../bugs/outbox-backoff-outlasts-an-outage.md), which is now a known issue. |
+| `OutageRun`, final timeout | Includes the outbox's longest backoff | Weaker; restored | It hid [a late delivery](../bugs/outbox-backoff-outlasts-an-outage.md), which is now fixed. |
 | `OutageRun`, log | An eighth of the budget | The first form was wrong | With a log of twice the budget, 5 of 60 seeds fail. In three failures with that limit, logs held 74 to 88% of the budget. A node's log has a twelfth in the heap, and with `--long-log` a limit of half; 260 seeds pass with those. |
 | `StartingNodeTest` | Only the lease's writes fail | Intended | A write outage now ends the hold, which a new test asserts. The refusal after a closed log can no longer come from that end. |
 | `InheritanceTest` | No inheritance after 25 s of failing head reads | Intended | The earlier form gets its answer, and fails only on the count of inherited objects. `SuccessionScenarioTest` has the busy bucket. |

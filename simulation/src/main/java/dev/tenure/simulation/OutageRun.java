@@ -82,9 +82,7 @@ final class OutageRun {
         node.start();
       }
     }
-    // A deleted object waits for its outbox, whose backoff the outage has raised to the maximum.
-    Duration retryDelay = fleet.getConfig().actor().getRetryDelay(Integer.MAX_VALUE);
-    workload.finish(() -> answerTimeout.plus(retryDelay).plus(cluster.getRecoveryTimeout()));
+    workload.finish(() -> answerTimeout.plus(cluster.getRecoveryTimeout()));
     cluster.checkQuiescence(true);
   }
 

@@ -123,7 +123,6 @@ class OutboxBacklogTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the messages after the outage")
   void deliversSoonAfterALongBucketOutage() {
     fleet.post(FIRST, "put a 1");
     setOutage(Outage.ERROR);

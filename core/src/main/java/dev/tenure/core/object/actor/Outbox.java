@@ -61,6 +61,9 @@ final class Outbox {
 
   private static final long REFILL_NANOS = 100_000_000;
 
+  /** Each target has its own phase, which spreads the deliveries at the end of an outage. */
+  private static final long OUTAGE_POLL_NANOS = 8_000_000_000L;
+
   private static final int FAILURES_BEFORE_WARNING = 5;
 
   private final ActorHandle actor;
@@ -433,6 +436,30 @@ final class Outbox {
       LOGGER.warn(
           "cannot deliver from {} to {}: {}", actor.getOwned().getId(), target, error.message());
     }
-    actor.scheduleRetry(failureCount, () -> deliver(target, queue, failureCount));
+    if (actor.getOwned().getLog().isBucketFailing()) {
+      long delayNanos = actor.getConfig().getRetryDelay(failureCount).toNanos();
+      retryInOutage(target, queue, failureCount, delayNanos);
+    } else {
+      actor.scheduleRetry(failureCount, () -> deliver(target, queue, failureCount));
+    }
+  }
+
+  /** Delivers after {@code delayNanos}, or with a new backoff once the outage has ended. */
+  private void retryInOutage(
+      ObjectId target, ArrayDeque<OutboxEntry.Delivery> queue, int failureCount, long delayNanos) {
+    long stepNanos = Math.min(delayNanos, OUTAGE_POLL_NANOS);
+    actor
+        .getScheduler()
+        .schedule(
+            stepNanos,
+            () -> {
+              if (actor.isStopping() || stepNanos == delayNanos) {
+                deliver(target, queue, failureCount);
+              } else if (actor.getOwned().getLog().isBucketFailing()) {
+                retryInOutage(target, queue, failureCount, delayNanos - stepNanos);
+              } else {
+                deliver(target, queue, 0);
+              }
+            });
   }
 }
