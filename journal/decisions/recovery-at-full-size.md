@@ -8,6 +8,7 @@ One machine cannot run 60 nodes at 150,000 writes/s, cannot lose power, and give
 2. On 60, after each large change: which costs grow with the fleet, and what is the next bottleneck of a restart, a zone's loss, an outage's end and a mass creation?
 3. On 60, old and new on the same machines: are these within twice their limits?
 4. On 6: why do the shards stall for seconds in a restart, and how much of it is the compiler?
+5. On 60, after the later fixes to the limiter, the hedges, the held sockets and the search for creators: has one of them made a recovery worse?
 
 ## Method
 
