@@ -71,6 +71,7 @@ public final class MemoryBudget {
   private final AtomicLong evictingBytes = new AtomicLong();
   private final AtomicLong refusalTotal = new AtomicLong();
   private final AtomicLong allowanceGrantTotal = new AtomicLong();
+  private final AtomicLong expectedCopyBytes = new AtomicLong();
   private final AtomicBoolean isOvercommitActive = new AtomicBoolean();
 
   /** What {@link #tryOverdrawStates} has granted since the states last fitted in their share. */
@@ -181,8 +182,27 @@ public final class MemoryBudget {
 
   /** Whether the pool of {@code purpose} holds more than half of what it can get. */
   public boolean isHalfFull(MemoryPurpose purpose) {
+    return isHalfFull(purpose, 0);
+  }
+
+  /** The same, if the pool held {@code addedBytes} more. */
+  public boolean isHalfFull(MemoryPurpose purpose, long addedBytes) {
     MemoryLedger current = getLedger();
-    return current.getUsedBytes(purpose.pool) >= current.getAvailableBytes(purpose.pool, true);
+    return current.getUsedBytes(purpose.pool) + addedBytes
+        >= current.getAvailableBytes(purpose.pool, true) - addedBytes;
+  }
+
+  /**
+   * Counts the copies that links may make of waiting requests, or with a negative {@code
+   * difference} ends that. They only limit further input: a reservation would keep their memory
+   * from the load that the requests wait for.
+   */
+  public void addExpectedCopyBytes(long difference) {
+    expectedCopyBytes.addAndGet(difference);
+  }
+
+  public long getExpectedCopyBytes() {
+    return expectedCopyBytes.get();
   }
 
   /** Whether output that clients have not read holds memory that other work needs. */

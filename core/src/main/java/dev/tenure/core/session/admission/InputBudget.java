@@ -43,11 +43,23 @@ public final class InputBudget {
    * Whether such input is admitted only from sources with little input, which is being answered.
    */
   public boolean isUnderPressure(byte[] payload) {
-    return memory.getBudget().isHalfFull(selectPurpose(getCost(payload)));
+    return memory
+        .getBudget()
+        .isHalfFull(selectPurpose(getCost(payload)), getExpectedCopyBytes(payload));
   }
 
   boolean hasRoomFor(byte[] payload) {
-    return memory.hasRoomFor(selectPurpose(getCost(payload)), getCost(payload));
+    long copyBytes = getExpectedCopyBytes(payload);
+    return copyBytes == 0
+        ? memory.hasRoomFor(selectPurpose(getCost(payload)), getCost(payload))
+        : memory.getBudget().canReserve(MemoryPurpose.REQUEST, getCost(payload) + copyBytes);
+  }
+
+  /** Returns what the admission of {@code payload} leaves to the copies of waiting requests. */
+  private long getExpectedCopyBytes(byte[] payload) {
+    return payload.length > MemoryBudget.MAX_SMALL_BYTES
+        ? memory.getBudget().getExpectedCopyBytes()
+        : 0;
   }
 
   /** Input that cannot be refused, such as a plain socket's, is taken until this is true. */

@@ -52,7 +52,7 @@ final class InvocationTable {
     context.inputBudget.add(InputBudget.getCost(invocation.body()));
     scheduleTimer();
     routed.findOwner();
-    routed.updateCopyReservation();
+    routed.updateExpectedCopy();
   }
 
   /** Whether an invocation of the object is overdue, as of a recent scan. */

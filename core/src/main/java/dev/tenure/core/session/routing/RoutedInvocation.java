@@ -42,7 +42,7 @@ final class RoutedInvocation extends RoutedWork {
   private boolean isAttemptForwarded;
   private boolean wasInterrupted;
   private boolean isFinished;
-  private long reservedCopyBytes;
+  private long expectedCopyBytes;
 
   RoutedInvocation(
       RoutingContext context,
@@ -188,19 +188,19 @@ final class RoutedInvocation extends RoutedWork {
 
   private void setAttemptOutstanding(boolean isOutstanding) {
     isAttemptOutstanding = isOutstanding;
-    updateCopyReservation();
+    updateExpectedCopy();
   }
 
   /**
-   * Counts a large body twice while it waits for an owner. All waiting invocations may be copied to
-   * links at once, which cannot refuse them.
+   * Announces the copy of a large body while it waits for an owner. All waiting invocations may be
+   * copied to links at once, which cannot refuse them.
    */
-  void updateCopyReservation() {
+  void updateExpectedCopy() {
     int length = invocation.body().length;
     if (length > MemoryBudget.MAX_SMALL_BYTES) {
       long byteCount = isFinished || isAttemptOutstanding ? 0 : MemoryBudget.getArrayBytes(length);
-      context.memory.addBytes(MemoryPurpose.REQUEST, byteCount - reservedCopyBytes);
-      reservedCopyBytes = byteCount;
+      context.memory.getBudget().addExpectedCopyBytes(byteCount - expectedCopyBytes);
+      expectedCopyBytes = byteCount;
     }
   }
 
@@ -274,7 +274,7 @@ final class RoutedInvocation extends RoutedWork {
 
   private void finish(InvocationResult.Final outcome) {
     isFinished = true;
-    updateCopyReservation();
+    updateExpectedCopy();
     table.remove(this);
     cancelLocalLookup();
     boolean mayHaveWritten = wasInterrupted && !isRead();

@@ -61,17 +61,10 @@ final class InvocationRoutingTest {
   void keepsLargeRequestsAndTheirLinkCopiesWithinThePoolOfInput() {
     var small = new FakeFleet(1, RoutingConfig.createDefault(), 100_000_000);
     FakeNode node = small.nodes.getFirst();
-    var request =
-        new Invocation.Http(
-            Principal.ANONYMOUS, "POST", "", "", List.of(), new byte[1_000_000], null, null);
-    var outcomes = new ArrayList<InvocationResult.Final>();
     var usedBytes = new LongSummaryStatistics();
     int requestCount = 30;
 
-    for (int index = 0; index < requestCount; index++) {
-      node.router.submitRequest(
-          FakeFleet.OBJECT_ID, null, request, (outcome, _) -> outcomes.add(outcome));
-    }
+    List<InvocationResult.Final> outcomes = submitLargeRequests(node, requestCount);
     small.runUntil(
         () -> {
           usedBytes.accept(node.budget.getUsedBytes(MemoryPurpose.REQUEST));
@@ -86,6 +79,32 @@ final class InvocationRoutingTest {
         .filteredOn(InvocationResult.Answered.class::isInstance)
         .hasSizeGreaterThan(10);
     assertThat(node.budget.getUsedBytes(MemoryPurpose.REQUEST)).isLessThan(200_000);
+    assertThat(node.budget.getExpectedCopyBytes()).isZero();
+  }
+
+  @Test
+  void leavesTheMemoryOfCopiesToTheLoadThatRequestsWaitFor() {
+    var small = new FakeFleet(1, RoutingConfig.createDefault(), 100_000_000);
+    FakeNode node = small.nodes.getFirst();
+    node.lookupFailureDelay = Duration.ofSeconds(5);
+
+    List<InvocationResult.Final> outcomes = submitLargeRequests(node, 30);
+
+    assertThat(outcomes).hasSizeBetween(1, 20);
+    assertThat(node.budget.canReserve(MemoryPurpose.LOAD, 48_000_000)).isTrue();
+  }
+
+  /** Returns the list that receives the outcomes. Each request has 1 MB. */
+  private static List<InvocationResult.Final> submitLargeRequests(FakeNode node, int requestCount) {
+    var request =
+        new Invocation.Http(
+            Principal.ANONYMOUS, "POST", "", "", List.of(), new byte[1_000_000], null, null);
+    var outcomes = new ArrayList<InvocationResult.Final>();
+    for (int index = 0; index < requestCount; index++) {
+      node.router.submitRequest(
+          FakeFleet.OBJECT_ID, null, request, (outcome, _) -> outcomes.add(outcome));
+    }
+    return outcomes;
   }
 
   /** The frames are the probe, its acknowledgement, the request and the outcome. */
