@@ -14,6 +14,14 @@ Another independent test found three more. A delta snapshot behind a lost chunk 
 It now uses the recovery's rule, except over an import that continued the same sequence. And the erasure limit of another cluster's backup, which covers every epoch before that
 cluster for an object that was created there, erased the salvage that `--replace` had just stored. Such a run now needs `--accept-loss`. Keeping those writes would need a limit for each branch.
 
+A third test found three remainders.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `--replace` dropped the write of a lost chunk that no snapshot followed, while the owner still served it. | Only snapshots counted as later states. | The last write of an intact head whose record is missing counts too, unless the backup has it. |
+| A recovery or import over a lost head erased earlier salvage by another cluster's purge. | The check was skipped for a damaged head, and an import had none. | Both compare with the witness's limit. Without a witness, the object's own purges cannot be told from foreign ones, and the check is still skipped. |
+| An import over a lost head destroyed an edited import of the same export. | Only the sequence was compared. | The readable records must equal the file's. Without a witness or later writes, they count as an unfinished import. |
+
 A later reading found that only a missing *next* piece was noticed, and a test confirmed it. No piece says that it is the first, so the record before each must now be in the salvage or the history.
 
 **Wrong guess.** The first fix salvaged everything after the point where the histories diverge. That included the backup's own chunks, which are uploaded first.

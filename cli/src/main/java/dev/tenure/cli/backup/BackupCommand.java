@@ -109,6 +109,7 @@ public final class BackupCommand implements Callable<Integer> {
     var scan = new ObjectScan(source, output.getErr());
     var warnings = new ArrayList<>(builder.copyObjects(scan));
     Map<String, String> lossKeys = objects.copyLosses(source, scan);
+    BlobCopier.copyClockLags(source, backup);
     if (scan.getErrorCount() > 0) {
       warnings.add(scan.getFailedObjectCount() + " objects could not be copied");
     }

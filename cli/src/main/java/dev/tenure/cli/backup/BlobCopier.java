@@ -4,10 +4,12 @@ import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.scan.MemoryBudget;
 import dev.tenure.cli.scan.Workers;
 import dev.tenure.core.bucket.Envelope;
+import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.recovery.LossRecord;
 import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.core.storage.history.SalvageBlob;
+import dev.tenure.node.clock.ClockLag;
 import dev.tenure.wire.MalformedDataException;
 import java.util.Collection;
 import java.util.HashSet;
@@ -81,6 +83,13 @@ final class BlobCopier {
             throw new MalformedDataException("cannot read " + key + ": " + e.getMessage(), e);
           }
         });
+  }
+
+  /** Only the keys have a meaning. A backup keeps them for all its generations. */
+  static void copyClockLags(BucketSession source, BucketSession target) {
+    for (String key : source.listKeys(ClockLag.PREFIX)) {
+      ClockLag.parseKey(key).ifPresent(lag -> target.writeKey(key, null, Json.encode(lag)));
+    }
   }
 
   /** Lists the loss records and salvaged writes, but not what clients have reported. */

@@ -112,6 +112,7 @@ final class ClusterRestore {
   long restoreObjects(ObjectScan scan) {
     source.visitObjects(source.getItems().keySet(), scan, "restore", this::restoreOrOmitObject);
     source.visitLosses(scan, copier::createKey);
+    source.copyClockLags(target);
     return objectCount.get();
   }
 

@@ -48,7 +48,6 @@ import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.node.common.OperatorException;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -166,7 +165,9 @@ final class ObjectRecovery {
           if (occupant instanceof Vacant(Target vacant)) {
             isLost = selectLostWrites(vacant, backedUp);
             checkSource(backedUp);
-          } else if (!isDeletedSince()) {
+          } else if (isDeletedSince()) {
+            isOutdated = replacement != Replacement.NONE;
+          } else {
             compareInstalledHistory();
           }
         });
@@ -215,6 +216,10 @@ final class ObjectRecovery {
         if (!(occupant instanceof Installed)) {
           throw e;
         }
+      }
+      if (vacant.replacesWrites() && vacant.status() instanceof HeadStatus.Intact) {
+        Position end = requireNonNull(newHead).getLastPosition();
+        target.runOperation(onStored -> batch.getInstaller().reportLoss(vacant, end, onStored));
       }
     }
   }
@@ -377,29 +382,11 @@ final class ObjectRecovery {
     var history = new History(key, backedUp.manifest());
     ErasureLimit newLimit =
         backedUp.erasureLimit().mergeWith(PurgeMarks.getLimit(source.readLatestState(history)));
-    if (replaced.losesWrites(isLost, newLimit)) {
-      return true;
-    }
-    ErasureLimit limit = vacant.getHead().erasureLimit();
-    // A damaged head lacks erasures of its own, which the backup's limit rightly repeats.
-    if (vacant.status() instanceof HeadStatus.Damaged || limit.includes(newLimit)) {
-      return false;
-    }
-    Predicate<WriteRecord.Stamp> isErased =
-        write ->
-            newLimit.covers(write)
-                && !limit.covers(write)
-                && !history.isKnownToContain(write.position());
-    var findings = new HashSet<Boolean>();
-    target.<List<Boolean>>read(
-        callback ->
-            new SalvageStore(target.getStore())
-                .visitObjectRecords(
-                    key,
-                    records -> records.stream().map(WriteRecord::peekStamp).anyMatch(isErased),
-                    findings::add,
-                    callback));
-    return findings.contains(true);
+    return replaced.losesWrites(isLost, newLimit)
+        || target.<Boolean>read(
+            callback ->
+                ReplacedHistory.checkSalvageErasure(
+                    target.getStore(), vacant, newLimit, history::isKnownToContain, callback));
   }
 
   /** The result is empty if that part of the history has expired. */

@@ -93,6 +93,7 @@ final class RecoveryBatch {
     Set<RecoveredObject> created = new LinkedHashSet<>();
     long earlierErrorCount = scan.getErrorCount();
     if (installObjects(run.batch())) {
+      recoveries.values().iterator().next().getGeneration().copyClockLags(target);
       run.commitAndWake(listWakeUps());
       recoveries.forEach(
           (object, recovery) -> {

@@ -134,6 +134,10 @@ final class StoredGeneration {
         });
   }
 
+  void copyClockLags(BucketSession target) {
+    BlobCopier.copyClockLags(backup, target);
+  }
+
   /** Passes {@code visitor} the cluster's key and the body of each loss record and salvage. */
   void visitLosses(ObjectScan scan, BiConsumer<String, byte[]> visitor) {
     layout

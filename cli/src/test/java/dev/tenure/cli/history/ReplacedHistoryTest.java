@@ -8,6 +8,7 @@ import dev.tenure.cli.common.BucketSession;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.model.Verdict;
+import dev.tenure.core.object.model.PurgeMarks;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.storage.history.BatchRecord;
 import dev.tenure.core.storage.history.BatchStore;
@@ -16,6 +17,7 @@ import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.core.storage.history.Manifest;
 import dev.tenure.core.storage.history.ManifestWriter;
 import dev.tenure.core.storage.history.RestoreMarks;
@@ -24,7 +26,9 @@ import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.OperationBatch;
+import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.core.storage.state.WriteRecord;
+import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.FormatVersion;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -90,6 +94,138 @@ class ReplacedHistoryTest extends MessageFixtureTest {
   }
 
   @Test
+  void reportsAnObjectThatWasDeletedSinceAnInterruptedRunAndThenReplacesIt() {
+    checkSuccess(runRestore("test", "board/large", "--replace"));
+    reopenBatch();
+    eraseObject(LARGE, "delete");
+    appendValue("unwanted");
+
+    checkFailure(runRestore("test", "board/large", "--replace"), "an interrupted run");
+    checkSuccess(runRestore("test", "board/large", "--replace"));
+
+    assertThat(readHistory("test", "board/large")).contains("first").doesNotContain("unwanted");
+  }
+
+  private void runConflictingReplacement() {
+    appendValue("second");
+    checkFailure(
+        runWithPutHook(
+            HEAD_KEY,
+            () -> appendValue("third"),
+            () -> runRestore("test", "board/large", "--replace")),
+        "during this command");
+  }
+
+  @Test
+  void listsTheSalvageOfAFailedReplacementAsAppliedAfterARetention() {
+    checkSalvageIsApplied(0);
+  }
+
+  @Test
+  @ExpectedFailure(message = "the status of the copy")
+  void listsThatSalvageAsAppliedAfterItsEpochHasLeftTheHead() {
+    checkSalvageIsApplied(200);
+  }
+
+  private void checkSalvageIsApplied(int laterEpochCount) {
+    runConflictingReplacement();
+    for (int index = 0; index < laterEpochCount; index++) {
+      appendRecord(LARGE, 1, WRITE);
+    }
+
+    checkSuccess(run("collect", "--retention", "1d"));
+
+    assertThat(run("salvage").output()).as("the status of the copy").startsWith("APPLIED");
+  }
+
+  @Test
+  void reportsALossOnlyAfterTheHeadIsReplaced() {
+    runConflictingReplacement();
+
+    assertThat(listKeys(LossReport.PREFIX)).isEmpty();
+    checkSuccess(runRestore("test", "board/large", "--replace"));
+    assertThat(run("losses").output()).contains("missing after 1.1 in board/large");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAfterALostChunkWithoutASnapshotUnlessTheBackupHasIt(boolean isBackedUp) {
+    List<String> lostKeys = appendChunk("second");
+    if (isBackedUp) {
+      checkSuccess(runBackup());
+    }
+    appendValue("third");
+    lostKeys.forEach(key -> deleteKey("test", key));
+
+    if (isBackedUp) {
+      checkSuccess(runRestore("test", "board/large", "--replace"));
+    } else {
+      checkFailure(runRestore("test", "board/large", "--replace"), "--accept-loss");
+      checkSuccess(runRestore("test", "board/large", "--replace", "--accept-loss"));
+    }
+
+    assertThat(listSalvagedSequences()).containsExactly(3L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairsALostChunkThatTheStateDoesNotNeedUnlessADeltaFollowsIt(boolean isDelta) {
+    loseChunkBeforeSnapshot(isDelta);
+    String entries = run("export", "board/large").parseJson().required("entries").toString();
+    assertThat(runBackup().exitCode()).isEqualTo(1);
+
+    checkFailure(run("repair", "board/large"), "has its latest state");
+
+    if (isDelta) {
+      checkFailure(run("repair", "board/large", "--accept-loss"), "tenure purge");
+      eraseObject(LARGE, "purge");
+    } else {
+      checkSuccess(run("repair", "board/large", "--accept-loss"));
+    }
+    checkSuccess(runBackup());
+    assertThat(run("export", "board/large").parseJson().required("entries")).hasToString(entries);
+  }
+
+  @Test
+  void refusesToImportOverTheLostHeadOfAnEditedImport() throws IOException {
+    String export = run("export").output();
+    Path edited = Files.writeString(directory.resolve("edited"), export.replace("first", "edited"));
+    checkSuccess(runOnPrefix("imported", "import", edited.toString()));
+    deleteKey("imported", HEAD_KEY);
+    Path original = Files.writeString(directory.resolve("original"), export);
+
+    checkFailure(runOnPrefix("imported", "import", original.toString()), "has a later state");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheSalvageOfALostHeadThatThePurgeOfAnotherClusterCovers(boolean usesImport)
+      throws IOException {
+    checkSuccess(runRestore("standby"));
+    appendValue("second");
+    checkSuccess(runRestore("test", "board/large", "--replace"));
+    try (BucketSession standby = openSession("standby")) {
+      var position = new Position(standby.readHead(LARGE_KEY).head().epoch() + 1, 2);
+      Operation limit = PurgeMarks.createRequest(StateSnapshot.EMPTY, position).getFirst();
+      appendRecords(
+          standby, LARGE, List.of(new WriteRecord(position, 1, "user", 1, List.of(limit))));
+    }
+    String backupOption = "--backup-bucket=s3://tenure/standby-backup";
+    checkSuccess(runOnPrefix("standby", "backup", backupOption));
+    Path file =
+        Files.writeString(directory.resolve("file"), runOnPrefix("standby", "export").output());
+    deleteKey("test", HEAD_KEY);
+
+    Result result =
+        usesImport
+            ? run("import", file.toString())
+            : run("restore-backup", backupOption, "board/large");
+
+    assertThat(listSalvagedSequences()).containsExactly(2L);
+    checkFailure(result, "salvage cannot keep");
+  }
+
+  @Test
   void keepsTheSalvageOfAGenerationThatAResumedRunHasNotInstalled() {
     appendValue("second");
     checkSuccess(runOnPrefix("test", "backup", "--backup-bucket", "s3://tenure/newer"));
@@ -149,6 +285,23 @@ class ReplacedHistoryTest extends MessageFixtureTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void refusesIfOnlyASnapshotHasTheWriteOfALostChunk(boolean isDelta) {
+    loseChunkBeforeSnapshot(isDelta);
+
+    checkFailure(runRestore("test", "board/large", "--replace"), "--accept-loss");
+
+    assertThat(run("inspect", "board/large").output()).contains("second");
+  }
+
+  /** Returns the keys of the new blobs. */
+  private List<String> appendChunk(String key) {
+    List<String> earlierKeys = listKeys("test", HistoryKeys.getBlobPrefix(LARGE_KEY));
+    appendValue(key);
+    var newKeys = new ArrayList<>(listKeys("test", HistoryKeys.getBlobPrefix(LARGE_KEY)));
+    newKeys.removeAll(earlierKeys);
+    return newKeys;
+  }
+
+  private void loseChunkBeforeSnapshot(boolean isDelta) {
     if (isDelta) {
       var ballast = new byte[3 << 20];
       new Random(1).nextBytes(ballast);
@@ -156,10 +309,7 @@ class ReplacedHistoryTest extends MessageFixtureTest {
       updateHead(LARGE_KEY, this::addSnapshot);
       checkSuccess(runBackup());
     }
-    List<String> earlierKeys = listKeys("test", HistoryKeys.getBlobPrefix(LARGE_KEY));
-    appendValue("second");
-    var lostKeys = new ArrayList<>(listKeys("test", HistoryKeys.getBlobPrefix(LARGE_KEY)));
-    lostKeys.removeAll(earlierKeys);
+    List<String> lostKeys = appendChunk("second");
     appendValue("third");
     updateHead(LARGE_KEY, this::addSnapshot);
     lostKeys.forEach(key -> deleteKey("test", key));
@@ -167,10 +317,6 @@ class ReplacedHistoryTest extends MessageFixtureTest {
       assertThat(session.readHead(LARGE_KEY).head().manifest().snapshot().parent() != null)
           .isEqualTo(isDelta);
     }
-
-    checkFailure(runRestore("test", "board/large", "--replace"), "--accept-loss");
-
-    assertThat(run("inspect", "board/large").output()).contains("second");
   }
 
   @ParameterizedTest

@@ -9,6 +9,8 @@ import dev.tenure.wire.FormatVersion;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The fixture stamps its writes in the first hour of 1970. */
 class RetentionClockTest extends MessageFixtureTest {
@@ -39,6 +41,23 @@ class RetentionClockTest extends MessageFixtureTest {
     checkSuccess(run("collect", "--retention", "30d"));
 
     assertThat(readHistory("test", "board/large")).doesNotContain("first");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsThoseWritesInAnotherClusterAfterARestore(boolean isFullRestore) {
+    storeLag(Duration.ofDays(29));
+    checkSuccess(runBackup());
+    if (isFullRestore) {
+      checkSuccess(runRestore("restored"));
+    } else {
+      createClusterIdentity("restored");
+      checkSuccess(runRestore("restored", "board/large"));
+    }
+
+    checkSuccess(runOnPrefix("restored", "collect", "--retention", "30d"));
+
+    assertThat(readHistory("restored", "board/large")).contains("first");
   }
 
   private String storeLag(Duration writeAge) {

@@ -113,7 +113,7 @@ public record HeadInstaller(HistoryStore store, ClusterIdentity cluster, OwnerRe
 
   /**
    * Keeps a damaged or replaced object's lost writes, whose blobs a new head at {@code end} makes
-   * garbage.
+   * garbage. An intact object has lost nothing before that head, so the caller reports its loss.
    */
   void salvageWrites(
       Target target,
@@ -127,14 +127,17 @@ public record HeadInstaller(HistoryStore store, ClusterIdentity cluster, OwnerRe
     var remains = new HistoryRemains(store, target.key(), target.status());
     Runnable salvageRemains =
         () -> remains.readRemains(List.of(), () -> remains.salvageWrites(isLost, callback));
-    reportLoss(
-        target,
-        end,
-        () -> owners.salvageLoggedRecords(target.key(), target.getHead(), salvageRemains));
+    Runnable salvageAll =
+        () -> owners.salvageLoggedRecords(target.key(), target.getHead(), salvageRemains);
+    if (target.status() instanceof HeadStatus.Intact) {
+      salvageAll.run();
+    } else {
+      reportLoss(target, end, salvageAll);
+    }
   }
 
   /** Stores the report that a node would have stored if it had been asked for the object. */
-  void reportLoss(Target target, Position survivingPosition, Runnable onStored) {
+  public void reportLoss(Target target, Position survivingPosition, Runnable onStored) {
     var lost = new Position(target.status().witness().epoch(), 0);
     long nowMillis = store.getScheduler().getWallMillis();
     new LossReport(target.key().toString(), lost, survivingPosition, nowMillis)

@@ -11,6 +11,7 @@ import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.ByteReader;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -47,7 +48,10 @@ final class HistoryRemains {
       source.readRecords(
           chain(
               callback,
-              all -> callback.accept(new Success<>(all.stream().filter(this::contains).toList()))));
+              all ->
+                  callback.accept(
+                      new Success<>(
+                          all.stream().filter(record -> contains(record.position())).toList()))));
     }
 
     /** Returns the records after {@code sequence}, which is below the last one. */
@@ -62,9 +66,9 @@ final class HistoryRemains {
               source);
     }
 
-    private boolean contains(WriteRecord record) {
-      return Positions.WRITE_ORDER.compare(first, record.position()) <= 0
-          && Positions.WRITE_ORDER.compare(record.position(), last) <= 0;
+    private boolean contains(Position position) {
+      return Positions.WRITE_ORDER.compare(first, position) <= 0
+          && Positions.WRITE_ORDER.compare(position, last) <= 0;
     }
   }
 
@@ -182,6 +186,23 @@ final class HistoryRemains {
                     Math.min(last.sequence(), lineage.getOrDefault(last.epoch(), 0L))))
         .max(Positions.WRITE_ORDER)
         .orElse(Position.START);
+  }
+
+  /** Returns the last write of an intact head's history whose record is not readable. */
+  Position findLastMissingWrite() {
+    Position last = head.getLastPosition();
+    Comparator<Range> order = Comparator.comparing(Range::first, Positions.WRITE_ORDER);
+    for (Range range : ranges.stream().sorted(order.reversed()).toList()) {
+      if (range.contains(last)) {
+        long sequence = range.first().sequence() - 1;
+        Position predecessor = predecessors.get(last.epoch());
+        last =
+            predecessor != null && predecessor.sequence() == sequence
+                ? predecessor
+                : new Position(last.epoch(), sequence);
+      }
+    }
+    return last.sequence() > head.manifest().getStart().sequence() ? last : Position.START;
   }
 
   boolean isImported(long epoch) {

@@ -17,8 +17,10 @@ import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.core.storage.state.WriteRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -214,15 +216,60 @@ public final class ObjectImporter {
                       last ->
                           Optional.ofNullable(epochs.findSurvivingPosition(last, end.sequence())))
                   .orElse(Positions.selectAfter(end));
-          if (!replaced.isImportOfEnd() && replaced.losesWrites(isLost, source.erasureLimit())) {
-            onFailure.accept(
-                new Failure<>(
-                    Cause.CONFLICT,
-                    "is damaged, and has a later state that salvage cannot keep, because its records are missing, purged, expired or imported; run 'tenure repair', or delete it with --force to replace it"));
-          } else {
-            onSelected.accept(target, isLost);
-          }
+          Consumer<Boolean> onChecked =
+              losesWrites -> {
+                if (losesWrites) {
+                  onFailure.accept(
+                      new Failure<>(
+                          Cause.CONFLICT,
+                          "is damaged, and has a later state that salvage cannot keep, because its records are missing, purged, expired or imported, or precede a purge in the export's cluster; run 'tenure repair', or delete it with --force to replace it"));
+                } else {
+                  onSelected.accept(target, isLost);
+                }
+              };
+          checkLoss(source, target, replaced, isLost, chain(onFailure, onChecked));
         });
+  }
+
+  /** Reports whether the import destroys a write that neither it nor the salvage has. */
+  private void checkLoss(
+      Source source,
+      Target target,
+      ReplacedHistory replaced,
+      Predicate<Position> isLost,
+      Consumer<HistoryResult<Boolean>> callback) {
+    long endSequence = source.exportedPosition().sequence();
+    Predicate<Position> isExported =
+        position ->
+            position.equals(source.epochs().table().findSurvivingPosition(position, endSequence));
+    Consumer<Boolean> onCompared =
+        losesState -> {
+          if (losesState) {
+            callback.accept(new Success<>(true));
+          } else {
+            ReplacedHistory.checkSalvageErasure(
+                store, target, source.erasureLimit(), isExported, callback);
+          }
+        };
+    if (replaced.importRanges().isEmpty()) {
+      onCompared.accept(
+          !replaced.isImportOfEnd() && replaced.losesWrites(isLost, source.erasureLimit()));
+      return;
+    }
+    Parallel.<HistoryRemains.Range, List<WriteRecord>>map(
+        replaced.importRanges(),
+        1,
+        HistoryRemains.Range::readRecords,
+        chain(
+            callback,
+            runs -> {
+              var records =
+                  new TreeSet<>(Comparator.comparing(WriteRecord::position, Positions.WRITE_ORDER));
+              runs.forEach(records::addAll);
+              store.compute(
+                  () -> !isSameImport(source, List.copyOf(records), true),
+                  chain(callback, onCompared));
+            }));
   }
 
   private void createObject(
@@ -307,10 +354,12 @@ public final class ObjectImporter {
                 callback,
                 records ->
                     store.compute(
-                        () -> isSameImport(source, records), chain(callback, onCompared))));
+                        () -> isSameImport(source, records, false), chain(callback, onCompared))));
   }
 
-  private static boolean isSameImport(Source source, List<WriteRecord> stored) {
+  /** {@code acceptsPrefix} is for records whose successors a lost head may have held. */
+  private static boolean isSameImport(
+      Source source, List<WriteRecord> stored, boolean acceptsPrefix) {
     List<WriteRecord> records =
         stored.stream()
             .map(
@@ -336,8 +385,8 @@ public final class ObjectImporter {
         records.stream()
             .takeWhile(record -> record.position().epoch() == first.position().epoch())
             .count();
-    return importedCount == expected.size()
-        && IntStream.range(0, expected.size())
+    return (acceptsPrefix ? importedCount <= expected.size() : importedCount == expected.size())
+        && IntStream.range(0, (int) importedCount)
             .allMatch(
                 index -> Arrays.equals(expected.get(index).encode(), records.get(index).encode()));
   }

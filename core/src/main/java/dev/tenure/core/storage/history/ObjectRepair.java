@@ -57,6 +57,9 @@ public final class ObjectRepair {
   private final @Nullable ObjectId id;
   private boolean hasIntactHead;
 
+  /** The defect of a history whose latest state is readable; null for any other. */
+  private @Nullable String historyDefect;
+
   /** Without an {@code id}, it can only replace a lost tombstone. */
   public ObjectRepair(
       HistoryStore store,
@@ -113,13 +116,12 @@ public final class ObjectRepair {
   private void runIfDamaged(
       HeadStatus status, Consumer<HistoryResult<Result>> callback, Runnable next) {
     hasIntactHead = status instanceof HeadStatus.Intact;
+    historyDefect = null;
     if (!hasIntactHead) {
       next.run();
       return;
     }
     Head head = status.stored().head();
-    var intact =
-        new Result(Outcome.INTACT, head.getLastPosition(), head.getLastPosition(), true, true);
     new HistoryReader(store)
         .readLatestState(
             new History(objectKey, head.manifest()),
@@ -131,11 +133,33 @@ public final class ObjectRepair {
                 case Success<ObjectState> _ when status.stored().etag() == null ->
                     callback.accept(
                         new Failure<>(HistoryResult.Cause.NOT_IN_HISTORY, "does not exist"));
-                case Success<ObjectState> _ ->
-                    installer.storeMissingWitness(
-                        objectKey, status, _ -> callback.accept(new Success<>(intact)));
+                case Success<ObjectState> _ -> runIfHistoryIsDamaged(status, callback, next);
               }
             });
+  }
+
+  /** A backup also needs the keys that the latest state does not. */
+  private void runIfHistoryIsDamaged(
+      HeadStatus status, Consumer<HistoryResult<Result>> callback, Runnable next) {
+    Head head = status.stored().head();
+    var intact =
+        new Result(Outcome.INTACT, head.getLastPosition(), head.getLastPosition(), true, true);
+    HistoryVerifier.verify(
+        store,
+        new History(objectKey, head.manifest()),
+        result -> {
+          switch (result) {
+            case Failure<ObjectState>(var cause, String message)
+                when cause == HistoryResult.Cause.DAMAGED -> {
+              historyDefect = message;
+              next.run();
+            }
+            case Failure<ObjectState> failure -> callback.accept(failure.retype());
+            case Success<ObjectState> _ ->
+                installer.storeMissingWitness(
+                    objectKey, status, _ -> callback.accept(new Success<>(intact)));
+          }
+        });
   }
 
   private void planRepair(
@@ -202,6 +226,17 @@ public final class ObjectRepair {
           new Failure<>(
               HistoryResult.Cause.DAMAGED,
               "is damaged, and the bucket no longer has its name; run 'tenure repair TYPE/NAME'"));
+    } else if (historyDefect != null && !(plan.isComplete() && acceptsLoss)) {
+      // No plan starts at a delta snapshot, so an incomplete one would drop readable writes.
+      callback.accept(
+          new Failure<>(
+              HistoryResult.Cause.DAMAGED,
+              "has its latest state, but a damaged history; put the key back, or %s: %s"
+                  .formatted(
+                      plan.isComplete()
+                          ? "give --accept-loss to delete the history before the damage"
+                          : "erase the history with 'tenure purge'",
+                      historyDefect)));
     } else if (plan.isComplete() && plan.dropsEarlierWrites() && !acceptsLoss) {
       callback.accept(
           new Failure<>(

@@ -7,6 +7,7 @@ import dev.tenure.core.storage.history.HeadInstaller.Target;
 import dev.tenure.core.storage.state.WriteRecord;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -24,12 +25,14 @@ import java.util.function.Predicate;
  *     whose record is erased or imported
  * @param isImportOfEnd whether that write is of an import that continued {@code end}, or of an
  *     unfinished one that may have
+ * @param importRanges the readable records of that import, unless it is unfinished
  */
 public record ReplacedHistory(
     Position end,
     NavigableMap<Long, Long> lineage,
     Position lastUnsalvageable,
-    boolean isImportOfEnd) {
+    boolean isImportOfEnd,
+    List<HistoryRemains.Range> importRanges) {
   /** Thread: the event loop. */
   public static void readHistory(
       HistoryStore store, Target target, Position end, Consumer<ReplacedHistory> callback) {
@@ -54,14 +57,59 @@ public record ReplacedHistory(
                   remains.findLastUnsalvageable(chain.lineage()),
                   target.status() instanceof HeadStatus.Intact
                       ? target.getHead().manifest().getStart().position()
+                      : Position.START,
+                  // The last owner's image may still have that write.
+                  target.status() instanceof HeadStatus.Intact
+                      ? remains.findLastMissingWrite()
                       : Position.START);
           Position last = Collections.max(unsalvageable, WRITE_ORDER);
           boolean isImportOfEnd =
               remains.isImported(last.epoch())
                   && SnapshotRef.getMark(start).sequence() == end.sequence()
                   && (end.sequence() > 0 || last.epoch() > ownEpoch);
-          callback.accept(new ReplacedHistory(end, chain.lineage(), last, isImportOfEnd));
+          boolean isFinished = last.epoch() <= ownEpoch || last.epoch() < chain.end().epoch();
+          List<HistoryRemains.Range> importRanges =
+              chain.ranges().stream()
+                  .filter(
+                      range -> isImportOfEnd && isFinished && range.last().epoch() == last.epoch())
+                  .toList();
+          callback.accept(
+              new ReplacedHistory(end, chain.lineage(), last, isImportOfEnd, importRanges));
         });
+  }
+
+  /**
+   * Reports whether {@code newLimit} erases earlier salvage of {@code target} that is not {@code
+   * isInReplacement}, which any thread may test. Thread: the event loop.
+   */
+  public static void checkSalvageErasure(
+      HistoryStore store,
+      Target target,
+      ErasureLimit newLimit,
+      Predicate<Position> isInReplacement,
+      Consumer<HistoryResult<Boolean>> callback) {
+    HeadWitness witness = target.status().witness();
+    ErasureLimit limit = target.getHead().erasureLimit().mergeWith(witness.erasureLimit());
+    // Without a witness, a damaged head lacks erasures of its own, which newLimit rightly repeats.
+    boolean isLimitKnown = target.status() instanceof HeadStatus.Intact || witness.isFromHead();
+    if (!isLimitKnown || limit.includes(newLimit)) {
+      callback.accept(new HistoryResult.Success<>(false));
+      return;
+    }
+    Predicate<WriteRecord.Stamp> isErased =
+        write ->
+            newLimit.covers(write)
+                && !limit.covers(write)
+                && !isInReplacement.test(write.position());
+    var findings = new HashSet<Boolean>();
+    new SalvageStore(store)
+        .visitObjectRecords(
+            target.key(),
+            records -> records.stream().map(WriteRecord::peekStamp).anyMatch(isErased),
+            findings::add,
+            HistoryResult.chain(
+                callback,
+                _ -> callback.accept(new HistoryResult.Success<>(findings.contains(true)))));
   }
 
   /** Only the head leads to a delta snapshot, so no chain starts at one. */
