@@ -11,6 +11,7 @@ import dev.tenure.core.port.Bucket;
 import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.node.probe.BucketMarkers;
+import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.FormatVersion;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -54,6 +55,18 @@ class ErasureRequestTest extends MessageFixtureTest {
     checkSuccess(runBackup());
 
     assertThat(exportSequence("backup")).isEqualTo(2);
+  }
+
+  /** The owner has not marked the request as late. */
+  @Test
+  @ExpectedFailure(message = "the sequence before the deletion")
+  void omitsADeletionFromAfterTheStartTogetherWithItsMessage() {
+    deliverMessage(LARGE, LATER_MILLIS, OTHER, LATER_MILLIS);
+    appendRecord(LARGE, LATER_MILLIS, DELETION);
+
+    checkSuccess(runBackup());
+
+    assertThat(exportSequence("backup")).as("the sequence before the deletion").isEqualTo(2);
   }
 
   @Test

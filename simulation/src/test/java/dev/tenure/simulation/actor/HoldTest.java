@@ -19,6 +19,7 @@ import dev.tenure.core.storage.history.HoldKeys;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.simulation.objects.BucketAccess;
 import dev.tenure.simulation.port.BucketStore;
+import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -91,6 +92,49 @@ class HoldTest {
     assertThat(isLateRequest(hold, request)).isTrue();
     releaseHold(hold);
     checkErasedWithin(Duration.ofSeconds(65));
+  }
+
+  @Test
+  @ExpectedFailure(message = "whether the request is marked")
+  void marksARequestOfAHandlerBeforeTheFirstRenewal() {
+    CutHold hold = acquireHold();
+    runWithRenewals(Duration.ofMillis(100));
+
+    Position request = objects.post(FIRST, "put key later;purge").position();
+    objects.runFor(Duration.ofMillis(100));
+    runWithRenewals(Duration.ofSeconds(5));
+
+    assertThat(isLateRequest(hold, request)).as("whether the request is marked").isTrue();
+  }
+
+  @Test
+  void keepsAHoldWhileTheStoreAcceptsWritesForThreeSecondsOfEachMinute() {
+    CutHold hold = acquireHold();
+    runWithRenewals(Duration.ofSeconds(20));
+
+    for (int minute = 0; minute < 5; minute++) {
+      backup.faults.unwritablePrefix = null;
+      runWithRenewals(Duration.ofSeconds(3));
+      backup.faults.unwritablePrefix = HoldKeys.PREFIX;
+      runWithRenewals(Duration.ofSeconds(7));
+      runWithRenewals(Duration.ofSeconds(50));
+    }
+
+    assertThat(backup.<Boolean>await(hold::checkIntact)).isTrue();
+  }
+
+  @Test
+  void marksOnlyTheFirstRequestOfAnActivationForEachHold() {
+    for (int holdCount = 1; holdCount <= 2; holdCount++) {
+      acquireHold();
+      runWithRenewals(Duration.ofSeconds(2));
+
+      for (int index = 0; index < 3; index++) {
+        eraseObject("put key " + index + ";purge");
+      }
+
+      assertThat(bucket.listKeys(HoldKeys.PREFIX + "requests/")).hasSize(holdCount);
+    }
   }
 
   @Test

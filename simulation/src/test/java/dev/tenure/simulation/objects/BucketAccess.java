@@ -35,7 +35,7 @@ import java.util.function.Consumer;
 public final class BucketAccess {
   final BucketStore bucket;
   final TrafficCounts traffic = new TrafficCounts();
-  final BucketFaults faults = new BucketFaults();
+  public final BucketFaults faults = new BucketFaults();
   public final HistoryStore store;
   final HistoryReader reader;
   public final BucketClient client;

@@ -37,6 +37,8 @@ import dev.tenure.wire.HostError;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -100,6 +102,7 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
   private boolean hasEnded;
   private boolean hasBackgroundTask;
   private boolean isMarkingRequest;
+  private Set<UUID> markedHoldIds = Set.of();
 
   /** {@code claim} is null unless the bucket has yet to get {@code stored} (R22). */
   ClaimedObject(
@@ -244,7 +247,14 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
     if (!isMarkingRequest && LifecycleMarks.requestsErasure(record)) {
       isMarkingRequest = true;
       new LateRequests(host.backgroundStore())
-          .markRequest(key, record.position(), () -> isMarkingRequest = false);
+          .markRequest(
+              key,
+              record.position(),
+              markedHoldIds,
+              holdIds -> {
+                markedHoldIds = holdIds;
+                isMarkingRequest = false;
+              });
     }
 
     long bufferedBytes = checkpointer.getBufferedBytes();

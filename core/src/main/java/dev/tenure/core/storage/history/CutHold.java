@@ -27,6 +27,7 @@ import java.util.function.Consumer;
 public final class CutHold {
   private static final long RENEWAL_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long FIRST_RENEWAL_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long RENEWAL_RETRY_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long RETRY_NANOS = Duration.ofMillis(50).toNanos();
 
   /** The attempts span about 10 s. */
@@ -138,7 +139,7 @@ public final class CutHold {
         result -> {
           if (result instanceof Bucket.Stored) {
             creationNanos = store.getScheduler().getMonotonicNanos();
-            scheduleRenewal();
+            scheduleRenewal(RENEWAL_NANOS);
             callback.accept(Optional.of(this));
             return;
           }
@@ -157,8 +158,8 @@ public final class CutHold {
   }
 
   /** The first renewals double the age, which owners need for {@link LateRequests}. */
-  private void scheduleRenewal() {
-    long delayNanos = Math.clamp(getAgeNanos(), FIRST_RENEWAL_NANOS, RENEWAL_NANOS);
+  private void scheduleRenewal(long maxDelayNanos) {
+    long delayNanos = Math.clamp(getAgeNanos(), FIRST_RENEWAL_NANOS, maxDelayNanos);
     timer = store.getScheduler().schedule(delayNanos, this::renewKey);
   }
 
@@ -167,7 +168,7 @@ public final class CutHold {
   }
 
   private void renewKey() {
-    scheduleRenewal();
+    scheduleRenewal(RENEWAL_NANOS);
     store
         .getBucket()
         .get(
@@ -181,7 +182,18 @@ public final class CutHold {
 
   private void writeRenewal(String etag) {
     renewals.submit(
-        onEnded -> writer.writeOnce(getKey(), etag, createBody(getAgeNanos()), _ -> onEnded.run()));
+        onEnded ->
+            writer.writeOnce(
+                getKey(),
+                etag,
+                createBody(getAgeNanos()),
+                result -> {
+                  if (!(result instanceof Bucket.Stored) && !isReleased) {
+                    timer.cancel();
+                    scheduleRenewal(RENEWAL_RETRY_NANOS);
+                  }
+                  onEnded.run();
+                }));
   }
 
   private byte[] createBody(long ageNanos) {

@@ -5,7 +5,10 @@ import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.ObjectKey;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 
 /**
  * Marks the requests for erasures that follow the creation of a {@link CutHold} (R20). It compares
@@ -18,20 +21,48 @@ import java.util.UUID;
 public record LateRequests(HistoryStore store) {
   record Body(long holdAgeNanos, long requestAgeNanos) {}
 
-  /** Precedes the logging of the record at {@code position}, which does not wait for it. */
-  public void markRequest(ObjectKey objectKey, Position position, Runnable onDone) {
+  /**
+   * Precedes the logging of the record at {@code position}, which does not wait for it.
+   *
+   * @param markedHoldIds the holds for which an earlier request is marked, so that their cuts
+   *     already end before this one
+   * @param callback gets the next value of {@code markedHoldIds}
+   */
+  public void markRequest(
+      ObjectKey objectKey,
+      Position position,
+      Set<UUID> markedHoldIds,
+      Consumer<Set<UUID>> callback) {
     long requestNanos = store.getScheduler().getMonotonicNanos();
+    var nextHoldIds = new HashSet<UUID>();
     new HeldHeads(store)
         .listHolds(
-            holdIds ->
-                Countdown.runAll(
-                    holdIds,
-                    (id, next) -> markIfLate(id, objectKey, position, requestNanos, next),
-                    onDone));
+            holdIds -> {
+              holdIds.stream().filter(markedHoldIds::contains).forEach(nextHoldIds::add);
+              Countdown.runAll(
+                  holdIds.stream().filter(id -> !markedHoldIds.contains(id)).toList(),
+                  (id, next) ->
+                      markIfLate(
+                          id,
+                          objectKey,
+                          position,
+                          requestNanos,
+                          isMarked -> {
+                            if (isMarked) {
+                              nextHoldIds.add(id);
+                            }
+                            next.run();
+                          }),
+                  () -> callback.accept(Set.copyOf(nextHoldIds)));
+            });
   }
 
   private void markIfLate(
-      UUID holdId, ObjectKey objectKey, Position position, long requestNanos, Runnable onDone) {
+      UUID holdId,
+      ObjectKey objectKey,
+      Position position,
+      long requestNanos,
+      Consumer<Boolean> callback) {
     CutHold.readAgeNanos(
         store,
         holdId,
@@ -42,9 +73,9 @@ public record LateRequests(HistoryStore store) {
                 .createOrRepair(
                     HoldKeys.getRequestKey(holdId, objectKey, position),
                     Json.encode(new Body(holdAgeNanos, requestAgeNanos)),
-                    _ -> onDone.run());
+                    _ -> callback.accept(true));
           } else {
-            onDone.run();
+            callback.accept(false);
           }
         });
   }
