@@ -7,6 +7,8 @@
   A small load failed in the same way, and then waited as a large one.
 - **Fix.** Beyond that margin, small writes and small loads have an overdraft of a 128th of the budget. It counts only its own grants, and starts again when the states fit in their share.
   A small load that has outgrown an ordinary reservation is repeated as a small one first.
+- **The first fix was incomplete.** An independent test showed that reads of 53 objects of 50 KB used up the overdraft until the shortage ended, and that a load in steps of over 64 KiB got none.
+  A load now returns its part when the state leaves memory, and such steps may take the first half.
 - **Rejected.** A larger margin only moves the case. An assured share for small states would not help a node that many small objects have filled.
 - **Cost.** A node can exceed its budget by a further 128th. Deletions do not refill the overdraft, so a lasting excess still refuses growth in the end.
-- **Tests.** The two tests of `MemoryShortageTest` that end in `WhileOtherMemoryExceedsTheShareOfStates`.
+- **Tests.** The two tests of `MemoryShortageTest` that end in `WhileOtherMemoryExceedsTheShareOfStates`, and `returnsTheOverdraftOfASmallObjectThatLeavesMemory`.

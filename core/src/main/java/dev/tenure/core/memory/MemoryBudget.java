@@ -48,9 +48,6 @@ public final class MemoryBudget {
   /** The inline records of this many heads fit in the unused memory of a node that is half full. */
   private static final int INLINE_HEAD_COUNT = 8192;
 
-  /** About the heap of a state's entry beside its key and value. */
-  private static final int ENTRY_OVERHEAD_BYTES = 128;
-
   private static final long LARGE_ARRAY_ALIGNMENT = 2 << 20;
   private static final long ARRAY_HEADER_BYTES = 16;
   private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
@@ -257,19 +254,27 @@ public final class MemoryBudget {
   }
 
   /**
-   * Lets a small state of {@code stateBytes} grow a little although {@link #allowsGrowth} is false.
-   * Memory that cannot be refused may exceed the share of states by any amount, so this counts only
-   * its own grants, which are at most the headroom in one shortage.
+   * Lets a small state of {@code stateBytes} grow although {@link #allowsGrowth} is false. Memory
+   * that cannot be refused may exceed the share of states by any amount, so this counts only its
+   * own grants, which are at most the headroom in one shortage. A step beyond {@link
+   * #getSmallBytes} leaves half of that to smaller ones.
    */
   public boolean tryOverdrawStates(long stateBytes, long addedBytes) {
-    if (addedBytes > smallBytes || !isSmall(MemoryPurpose.STATE, stateBytes + addedBytes)) {
+    if (!isSmall(MemoryPurpose.STATE, stateBytes + addedBytes)) {
       return false;
     }
-    long chargedBytes = addedBytes + ENTRY_OVERHEAD_BYTES;
-    LongPredicate fits = grantedBytes -> grantedBytes + chargedBytes <= headroomBytes;
+    long maxBytes = addedBytes > smallBytes ? headroomBytes / 2 : headroomBytes;
+    LongPredicate fits = grantedBytes -> grantedBytes + addedBytes <= maxBytes;
     return fits.test(
         stateOverdraftBytes.getAndUpdate(
-            grantedBytes -> fits.test(grantedBytes) ? grantedBytes + chargedBytes : grantedBytes));
+            grantedBytes -> fits.test(grantedBytes) ? grantedBytes + addedBytes : grantedBytes));
+  }
+
+  /** Returns grants of {@link #tryOverdrawStates} whose memory is free again. */
+  public void releaseStateOverdraft(long byteCount) {
+    if (byteCount > 0) {
+      stateOverdraftBytes.updateAndGet(grantedBytes -> Math.max(0, grantedBytes - byteCount));
+    }
   }
 
   /** Whether a connection may get a large state, which leaves half of the pool to others. */

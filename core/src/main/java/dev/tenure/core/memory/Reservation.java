@@ -9,6 +9,7 @@ public final class Reservation {
   private final MemoryBudget budget;
   private final MemoryPurpose purpose;
   private long byteCount;
+  private long overdraftBytes;
 
   public Reservation(MemoryBudget budget, MemoryPurpose purpose) {
     this(budget, purpose, 0);
@@ -38,11 +39,30 @@ public final class Reservation {
     return byteCount >= totalBytes;
   }
 
+  /** Grows a small state to {@code totalBytes} with {@link MemoryBudget#tryOverdrawStates}. */
+  public synchronized boolean tryOverdrawTo(long totalBytes) {
+    if (totalBytes > byteCount && budget.tryOverdrawStates(byteCount, totalBytes - byteCount)) {
+      overdraftBytes += totalBytes - byteCount;
+      resizeTo(totalBytes);
+    }
+    return byteCount >= totalBytes;
+  }
+
+  /** Passes the overdraft to the caller, which releases it with the memory. */
+  public synchronized long takeOverdraftBytes() {
+    long takenBytes = overdraftBytes;
+    overdraftBytes = 0;
+    return takenBytes;
+  }
+
   /** Sets the size, whether or not the budget has room. */
   public synchronized void resizeTo(long totalBytes) {
     if (totalBytes != byteCount) {
       budget.addBytes(purpose, totalBytes - byteCount);
       byteCount = totalBytes;
+    }
+    if (byteCount == 0) {
+      budget.releaseStateOverdraft(takeOverdraftBytes());
     }
   }
 

@@ -383,6 +383,30 @@ class MemoryShortageTest {
     assertThat(answers.getFirst().status()).as(answers.getFirst().body()).isEqualTo(200);
   }
 
+  /** Together, the loads of each size exceed the overdraft several times. */
+  @ParameterizedTest
+  @ValueSource(ints = {50_000, 150_000})
+  void returnsTheOverdraftOfASmallObjectThatLeavesMemory(int stateBytes) {
+    int objectCount = 5_000_000 / stateBytes;
+    List<ObjectId> ids =
+        IntStream.range(0, objectCount)
+            .mapToObj(index -> new ObjectId("test", "" + index))
+            .toList();
+    ids.forEach(id -> fleet.post(id, "fill a " + stateBytes));
+    restartWithBudget(100_000_000);
+    reserveBudgetPercent(MemoryPurpose.UNTRACKED, 70);
+
+    for (int index = 0; index < objectCount; index++) {
+      Answer answer = fleet.get(ids.get(index), "get");
+      assertThat(answer.status()).as("load %d: %s", index, answer.body()).isEqualTo(200);
+      if ((index + 1) % (300_000 / stateBytes) == 0) {
+        fleet.runFor(Duration.ofMinutes(2));
+      }
+    }
+
+    assertThat(fleet.post(FIRST, "fill a 20000").status()).isEqualTo(200);
+  }
+
   @Test
   void passesOnAnObjectWhoseStateFitsButWhoseLoadDoesNot() {
     restartWithBudget(400_000_000);

@@ -274,15 +274,8 @@ public final class LoadMemory {
   }
 
   private boolean tryGrowSmallState(long heapBytes) {
-    if (!budget.isSmall(purpose, heapBytes)) {
-      return false;
-    }
-    long heldBytes = reservation.getByteCount();
-    if (!reservation.tryGrowTo(heapBytes)
-        && budget.tryOverdrawStates(heldBytes, heapBytes - heldBytes)) {
-      reservation.resizeTo(heapBytes);
-    }
-    return reservation.getByteCount() >= heapBytes;
+    return budget.isSmall(purpose, heapBytes)
+        && (reservation.tryGrowTo(heapBytes) || reservation.tryOverdrawTo(heapBytes));
   }
 
   /** Reads only the size of the blob, because no memory is reserved for its body. */

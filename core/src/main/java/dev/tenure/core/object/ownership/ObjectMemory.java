@@ -35,6 +35,7 @@ final class ObjectMemory {
   private final MemoryAccount account;
   private final Totals totals;
   private long stateBytes;
+  private long overdraftBytes;
   private long otherBytes = FIXED_BYTES;
   private long recordBytes;
   private long countedBytes;
@@ -51,6 +52,7 @@ final class ObjectMemory {
 
   /** Takes over the reservation of a state that has been loaded. */
   void adoptState(Reservation reservation) {
+    overdraftBytes += reservation.takeOverdraftBytes();
     stateBytes = reservation.transferTo(MemoryPurpose.STATE);
     countedBytes += stateBytes;
     totals.byteCount += stateBytes;
@@ -123,6 +125,10 @@ final class ObjectMemory {
   }
 
   private void setHasState(boolean newHasState) {
+    if (!newHasState) {
+      account.getBudget().releaseStateOverdraft(overdraftBytes);
+      overdraftBytes = 0;
+    }
     totals.stateCount += Boolean.compare(newHasState, hasState);
     hasState = newHasState;
   }

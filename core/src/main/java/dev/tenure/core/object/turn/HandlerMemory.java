@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: the running turn. Every method that counts bytes may throw a {@link MemoryShortage}.
  */
 public final class HandlerMemory {
+  /** About the heap of a state's entry beside its key and value. */
+  private static final int ENTRY_OVERHEAD_BYTES = 128;
+
   /** Bound during a turn, for code that an application may share between objects. */
   static final ScopedValue<HandlerMemory> CURRENT = ScopedValue.newInstance();
 
@@ -331,7 +334,7 @@ public final class HandlerMemory {
   private boolean tryOverdraw(long addedBytes) {
     return !isOverMemoryLimit
         && writtenBytes + addedBytes <= budget.getSmallBytes()
-        && budget.tryOverdrawStates(state.getHeapBytes(), addedBytes);
+        && budget.tryOverdrawStates(state.getHeapBytes(), addedBytes + ENTRY_OVERHEAD_BYTES);
   }
 
   void checkConnectionGrowth(long oldBytes, long newBytes) {
