@@ -18,3 +18,11 @@ that buffer. Their sizes, rates and check are unchanged, and the node holds thei
 Seed 22 then failed in its third round again, in four of four runs on shared CPUs. The first guess, the timeout of 1 s, was wrong. A build that logged
 its drops showed the rule of 5 s, with nothing sent by the kernel in that time. The 34 readers that were cut off had each slept for 2.3 to 8.9 s in place of 0.1 s:
 they were virtual threads, and shared their carriers with the TLS work of over 1,000 other clients. On platform threads, with the same check, 99 of 99 downloads were complete.
+
+## With TLS they still were not steady
+
+Seed 2 failed in the same way in 4 of 8 runs on two to four shared CPUs. In both that logged the drop, the rule of 5 s applied with a closed window. Samples of the readers' stacks showed the cause:
+between its request and the response, a reader consumes a TLS 1.3 session ticket, which takes the monitors of `NativePRNG` and of the context's session cache. Virtual threads waited for the same monitors,
+and the reader that was cut off had been blocked there for 27 s. The steady readers now have a TLS context and a random generator of their own. Their sizes, rates and check are unchanged.
+
+The strokes of 30 s and more in that round are the test's too: on two CPUs, its virtual threads waited for up to 55 s behind the handshakes of the crowds.

@@ -1,8 +1,7 @@
-# The memory stress test fails with TLS on four CPUs
+# The memory stress test once stalled with TLS
 
-Open, and not traced. `bin/memory-stress 60 2` ran three times on four CPUs of a busy machine, the first time beside another cluster.
+Open, and not reproduced. One run of `bin/memory-stress 60 2` on four CPUs of a busy machine was stopped in its second round, 156 s after that should have ended.
+The nodes were idle until a write 3 minutes after the round's start. That fits an HTTP write that got no answer until the client's timeout, which the test counts as a disconnection. No thread dump was taken.
 
-- **Two runs** failed after the round with crowds, because steady readers were disconnected: 4 of 152 and 2 of 156 downloads. Strokes took 33 to 40 s then, and many of the crowds' connections
-  failed. The test's own process may have been too starved to read steadily.
-- **One run** was stopped in its second round, 156 s after that should have ended. The nodes were idle until a write 3 minutes after the round's start. That fits an HTTP write that got no answer
-  until the client's timeout, which the test counts as a disconnection. No thread dump was taken.
+A copy of the test that reports each request without an answer after 55 s found none in later runs with TLS, apart from one on two CPUs in which the test's own threads were starved.
+Reading `CloseNotifyDelay` and the timeouts of requests gave no cause. The downloads that other runs cut off were [a fault of the test](steady-reader-was-dropped.md#with-tls-they-still-were-not-steady).

@@ -22,6 +22,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
+import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -88,7 +89,13 @@ public final class RawConnection implements AutoCloseable {
   }
 
   public static SSLContext createTrustingContext(LoopbackCertificate trusted) throws IOException {
-    SslContextBuilder builder = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
+    return createTrustingContext(trusted, new SecureRandom());
+  }
+
+  public static SSLContext createTrustingContext(LoopbackCertificate trusted, SecureRandom random)
+      throws IOException {
+    SslContextBuilder builder =
+        SslContextBuilder.forClient().sslProvider(SslProvider.JDK).secureRandom(random);
     return ((JdkSslContext) builder.trustManager(trusted.certificateFile().toFile()).build())
         .context();
   }

@@ -13,6 +13,8 @@ import dev.tenure.harness.cluster.LoopbackCertificate;
 import dev.tenure.harness.cluster.Polling;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -68,9 +70,15 @@ class MemoryStressTest {
   private NodeLimits limits;
   private SocketFactory sockets = SocketFactory.getDefault();
 
+  /**
+   * A session ticket takes the monitors of a session cache and of the default random generator,
+   * where a steady reader would wait behind the other clients' virtual threads for seconds.
+   */
+  private SocketFactory steadyReaderSockets = SocketFactory.getDefault();
+
   @Test
   void survivesEveryLoadWithinTheLimits(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
-      throws IOException {
+      throws IOException, NoSuchAlgorithmException {
     Path jar = directory.resolve("store.jar");
     ApplicationJars.writeJar(
         jar,
@@ -88,6 +96,9 @@ class MemoryStressTest {
     if (USES_TLS) {
       options.setCertificate(certificate);
       sockets = tls.getSocketFactory();
+      steadyReaderSockets =
+          RawConnection.createTrustingContext(certificate, SecureRandom.getInstance("DRBG"))
+              .getSocketFactory();
     }
     limits = new NodeLimits(options);
     limits.setHeapMib(HEAP_MIB);
@@ -207,7 +218,7 @@ class MemoryStressTest {
                 new Crowd(
                     behaviour,
                     cluster.getNodes(),
-                    sockets,
+                    behaviour == Behaviour.SLOW_DOWNLOADS ? steadyReaderSockets : sockets,
                     round == 2 ? FIRST_CROWD_SCALE : 1,
                     random))
         .toList();
