@@ -22,3 +22,16 @@
 | Hold woken code until the section ends | A section that awaits a queue's idle consumer would deadlock. |
 | Let the woken code's use of storage throw, as for earlier work | It fails that consumer too, and a long poll that only reads. |
 | Track more of Node's I/O | The next source would lose updates again. |
+
+## The second fix was worse than the bug
+
+A third independent test showed that its holds deadlocked correct programs, and that any reaction of the section, even that of `waitUntil`, cleared the conflict.
+The gate cannot tell which promise a section awaits, so it cannot tell a conflict from an awaited write. The reset and the hold of a block are removed, and the hold of a transaction ends after 1 s.
+See script-awaited-job-deadlocked.md.
+
+**Still open**, as in 0.3.0 and on workerd: woken code can write between the read and the write of a block, or of a transaction that outlasts the hold. `transactions.test.ts` expects that failure: "that outlasts it".
+
+| Rejected, by reading | Why |
+|---|---|
+| A conflict flag for each woken task | `waitUntil(job)` still looks like awaiting the job. |
+| A reset if both write one key | A section that awaits a job, and then writes the job's key, is correct on workerd. |

@@ -601,22 +601,44 @@ describe('a plain socket', () => {
   });
 });
 
-describe.each(['transaction', 'block'])('woken code in a %s that has read', (kind) => {
-  async function incrementTwice(pauseName: string): Promise<unknown[]> {
+describe('woken code', () => {
+  async function incrementTwice(kind: string, pauseName: string): Promise<unknown> {
     const { answer } = await startPoll('ada', 'pollAndIncrement');
-    return Promise.all([request(`wakeAndIncrement/${kind},${pauseName}`), answer]);
+    const outcomes = await Promise.all([request(`wakeAndIncrement/${kind},${pauseName}`), answer]);
+    expect(outcomes).toEqual([null, null]);
+    return request('list');
   }
 
-  test.each(['timer', 'nested', 'immediate', 'poll'])('loses no update: %s', async (pauseName) => {
-    expect(await incrementTwice(pauseName)).toEqual([null, null]);
+  test.each(['timer', 'nested', 'immediate', 'poll'])(
+    'loses no update of a transaction that has read: %s',
+    async (pauseName) => {
+      expect(await incrementTwice('transaction', pauseName)).toEqual({ count: 2 });
+    },
+  );
 
-    expect(await request('list')).toEqual({ count: 2 });
+  test.each(['transaction', 'block'])('loses no update of a %s that outlasts it', async (kind) => {
+    const entries = await incrementTwice(kind, 'untilWritten');
+
+    await expectFailure('the count', () => expect(entries, 'the count').toEqual({ count: 2 }));
   });
+});
 
-  test('fails the write that follows its own during long I/O of Node.js', async () => {
-    const [outcome] = await incrementTwice('untracked');
+describe.each(['transaction', 'block'])("a %s can await another event's job", (kind) => {
+  test.each([
+    ['compression', 'await'],
+    ['zlib', 'await'],
+    ['timer', 'await'],
+    ['transaction', 'await'],
+    ['storage', 'poll'],
+    ['zlib', 'timeout'],
+  ])('that uses %s, by %s', async (jobName, method) => {
+    const { answer } = await startPoll('ada', `consumeJob/${jobName}`);
 
-    expect(outcome).toMatchObject({ code: 'handler_failed' });
-    expect(await request('list')).toEqual(kind === 'block' ? { count: 1 } : {});
+    expect(await Promise.all([request(`awaitJob/${kind},${method}`), answer])).toEqual([
+      null,
+      null,
+    ]);
+
+    expect(await request('list')).toMatchObject({ job: true, count: 1 });
   });
 });
