@@ -91,7 +91,10 @@ export class TenureClient extends Emitter<ClientEvents> {
 
   constructor(options: ClientOptions) {
     super();
-    this.#writes = new WriteChain(options.maxPendingBytes ?? 64 * 1024 * 1024);
+    this.#writes = new WriteChain(
+      options.maxPendingBytes ?? 64 * 1024 * 1024,
+      (queue) => this.#store?.getCreationTime(queue) ?? 0,
+    );
     this.#queries = new QueryTable(options.queryTimeoutMillis ?? 30_000);
     this.#objectId = `${options.type}/${options.name}`;
     this.#store = options.store;
@@ -264,14 +267,18 @@ export class TenureClient extends Emitter<ClientEvents> {
         (loadedWrites = this.#adoptQueues(states, isFirstAdoption, onAdded)),
       onSaved: () => this.#flush(),
     });
-    return [...loadedWrites, ...suspended.flatMap((writes) => this.#resumeWrites(writes))];
+    const writes = [...loadedWrites, ...suspended.flatMap((each) => this.#resumeWrites(each))];
+    this.#writes.sortAdoptedQueues();
+    const indexes = new Map(this.listPendingPayloads().map((payload, index) => [payload, index]));
+    const getIndex = ({ payload }: AdoptedWrite) => indexes.get(payload) ?? -1;
+    return writes.sort((left, right) => getIndex(left) - getIndex(right));
   }
 
   /** The store may have supplied a queue too, without the writes that it had not saved. */
   #resumeWrites({ queues, position }: SuspendedWrites): AdoptedWrite[] {
     const storedQueues = this.#store ? this.#writes.queues : [];
     const uncheckedPosition = this.#mergePosition({ position });
-    return queues.flatMap((state) => {
+    const writes = queues.flatMap((state) => {
       const stored = storedQueues.find(({ clientId }) => clientId === state.clientId);
       return stored !== undefined
         ? this.#writes.extendQueue(stored, state)
@@ -282,6 +289,13 @@ export class TenureClient extends Emitter<ClientEvents> {
             isShared: true,
           });
     });
+    const { pendingQueues } = this.#writes;
+    this.#store?.recordOrder(
+      queues.flatMap((state) =>
+        pendingQueues.filter(({ clientId }) => clientId === state.clientId),
+      ),
+    );
+    return writes;
   }
 
   #adoptQueues(
@@ -294,14 +308,11 @@ export class TenureClient extends Emitter<ClientEvents> {
       this.#writes.startBatch();
     }
     const writes = states.flatMap((state) =>
-      this.#writes.adopt(
-        {
-          ...state,
-          principal: this.#principalGuard.resolvePrincipal(state),
-          position: this.#mergePosition(state),
-        },
-        (queue) => this.#store?.listPredecessorIds(queue) ?? [],
-      ),
+      this.#writes.adopt({
+        ...state,
+        principal: this.#principalGuard.resolvePrincipal(state),
+        position: this.#mergePosition(state),
+      }),
     );
     onAdded();
     if (this.#hasStarted) {

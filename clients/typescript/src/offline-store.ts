@@ -185,13 +185,20 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
       this.#client?.adoptsWrites === true &&
       (isOwnQueue
         ? queues.isWaiting(this.#client)
-        : queue.isShared && queues.isWaiting(this.#client, this.listPredecessorIds(queue)))
+        : queue.isShared && queues.isQueueWaiting(this.#client, queue))
     );
   }
 
   /** @internal */
-  listPredecessorIds({ clientId }: WriteQueue): readonly string[] {
-    return this.#saver.queues.listPredecessorIds(clientId);
+  getCreationTime(queue: WriteQueue): number {
+    return this.#saver.queues.getCreationTime(queue);
+  }
+
+  /** @internal */
+  recordOrder(queues: readonly WriteQueue[]): void {
+    if (this.#client !== undefined) {
+      this.#saver.queues.recordOrder(this.#client, queues);
+    }
   }
 
   /** @internal */

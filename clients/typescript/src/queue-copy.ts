@@ -18,7 +18,7 @@ export interface QueueSender {
   getPrincipal(): string | undefined;
 }
 
-/** The fields of a header that no adoption changes. */
+/** The fields of a header that no adoption from the store changes. */
 export type QueueOrigin = Pick<
   QueueHeader,
   'lockName' | 'createdAtMillis' | 'configuredPrincipal' | 'predecessorIds'
@@ -29,12 +29,15 @@ export type QueueOrigin = Pick<
  *
  * Invariant: whatever a crash leaves is safe to continue. A write that the copy calls unsent has not
  * been sent, under any client id, and the object keeps the outcomes of all writes in the copy.
+ * The `resume` option lets several pages have the queue, so a save never replaces a longer record.
  */
 export class QueueCopy<Sender extends QueueSender = QueueSender> {
-  readonly origin: QueueOrigin;
+  origin: QueueOrigin;
   queue: WriteQueue;
   /** Undefined while the queue is idle: loaded for a client, or left by a closed one. */
   sender: Sender | undefined;
+  /** Whether the last save has found a record with later writes, and left it to its own page. */
+  hasLongerRecord = false;
   readonly #partition: string;
   /** What IndexedDB has, if anything. */
   #committed: QueueProgress | undefined;
@@ -44,8 +47,8 @@ export class QueueCopy<Sender extends QueueSender = QueueSender> {
   #saving: QueueProgress | undefined;
   /** In the last save, even if that failed. */
   #attempted: QueueProgress | undefined;
-  /** Whether this page has put payloads into the correction. */
-  #hasUnsavedWrites = false;
+  /** The number of the last payload that this page has put into the correction, or 0. */
+  #recordedThrough = 0;
 
   constructor(partition: string, origin: QueueOrigin, queue: WriteQueue, record?: QueueRecord) {
     this.#partition = partition;
@@ -127,6 +130,16 @@ export class QueueCopy<Sender extends QueueSender = QueueSender> {
     };
   }
 
+  /** Adds the constraints of `order`, so that all copies of the queue converge on one order. */
+  mergeOrder(order: Pick<QueueOrigin, 'createdAtMillis' | 'predecessorIds'>): void {
+    const { createdAtMillis, predecessorIds = [] } = this.origin;
+    this.origin = {
+      ...this.origin,
+      createdAtMillis: Math.min(createdAtMillis, order.createdAtMillis),
+      predecessorIds: [...new Set([...predecessorIds, ...(order.predecessorIds ?? [])])],
+    };
+  }
+
   /** Makes the queue idle. It keeps what its sender knew. */
   detachSender(): void {
     const { position, principal } = this.#createHeader();
@@ -135,14 +148,24 @@ export class QueueCopy<Sender extends QueueSender = QueueSender> {
     this.sender = undefined;
   }
 
-  /** {@link finishSave} must follow the transaction. Without `hasHeader`, the copy was evicted. */
-  save(tables: Tables, hasHeader: boolean): void {
-    const { confirmedThrough, decisionCount } =
+  /** {@link finishSave} must follow the transaction. `stored` is the header that it has read, if any. */
+  save(tables: Tables, stored: QueueHeader | undefined): void {
+    const { confirmedThrough, lastNumber, decisionCount } =
       (this.#saving =
       this.#attempted =
         this.queue.getProgress());
+    const isOwnRecord = stored?.lockName === this.origin.lockName;
+    if (stored && !isOwnRecord) {
+      this.mergeOrder(stored);
+    }
+    this.hasLongerRecord =
+      !isOwnRecord &&
+      (stored?.lastNumber ?? 0) + (stored?.decisionCount ?? 0) > lastNumber + decisionCount;
+    if (this.hasLongerRecord) {
+      return;
+    }
     const base =
-      hasHeader && this.#committed?.decisionCount === decisionCount ? this.#committed : undefined;
+      isOwnRecord && this.#committed?.decisionCount === decisionCount ? this.#committed : undefined;
     if (this.queue.size === 0 || base === undefined) {
       deleteQueueRecord(tables, this.#partition, this.clientId);
     }
@@ -164,9 +187,9 @@ export class QueueCopy<Sender extends QueueSender = QueueSender> {
       // An unloading page can end before it has recorded the later writes again.
       const keepsCorrection =
         isUnloading &&
-        this.#hasUnsavedWrites &&
+        this.#recordedThrough > 0 &&
         this.queue.getProgress().lastNumber > progress.lastNumber;
-      if (!keepsCorrection && (this.#corrected !== this.#committed || this.#hasUnsavedWrites)) {
+      if (!keepsCorrection && (this.#corrected !== this.#committed || this.#recordedThrough > 0)) {
         this.#deleteCorrection();
       }
       this.#committed = this.#corrected = isEmpty(progress) ? undefined : progress;
@@ -225,21 +248,27 @@ export class QueueCopy<Sender extends QueueSender = QueueSender> {
     if (!writeCorrection(this.clientId, { ...corrected, position: header.position, unsaved })) {
       return false;
     }
-    this.#hasUnsavedWrites = true;
+    this.#recordedThrough = lastNumber;
     this.#corrected &&= corrected;
     return true;
   }
 
+  /** Whether IndexedDB and the correction lack a pending write. */
+  get hasUnrecordedWrites(): boolean {
+    const storedThrough = Math.max(this.#corrected?.lastNumber ?? 0, this.#recordedThrough);
+    return this.isPending && this.queue.getProgress().lastNumber > storedThrough;
+  }
+
   /** For a page that continues: {@link handleFailedSave} updates only what IndexedDB has. */
   deleteUnsavedHeader(): void {
-    if (this.#hasUnsavedWrites && this.#committed === undefined) {
+    if (this.#recordedThrough > 0 && this.#committed === undefined) {
       this.#deleteCorrection();
     }
   }
 
   #deleteCorrection(): void {
     writeCorrection(this.clientId, undefined);
-    this.#hasUnsavedWrites = false;
+    this.#recordedThrough = 0;
   }
 
   /** Returns the states that a crash may leave. */

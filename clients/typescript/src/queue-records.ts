@@ -31,12 +31,14 @@ const NO_PERMIT_CAUSE = {
 /** The optional fields are absent in database version 1. */
 export interface QueueHeader {
   readonly clientId: string;
-  /** Only the page that holds this lock changes or sends the queue. */
+  /** Only the page that holds this lock loads the queue. A `resume` option can supply it too. */
   readonly lockName: string;
-  /** Orders the queues. */
+  /** Orders the queues. Only older ones count as predecessors. */
   readonly createdAtMillis: number;
   readonly confirmedThrough: number;
   readonly sentThrough?: number;
+  readonly lastNumber?: number;
+  readonly decisionCount?: number;
   readonly firstSentAtMillis: number | undefined;
   readonly position: Position;
   readonly principal?: string | undefined;

@@ -1,5 +1,5 @@
 import { DELETION_CAUSE, isDeleted, precedesDeletion } from './deletions.js';
-import { readKeys, type Database, type Tables } from './indexed-db.js';
+import { readValues, type Database, type Tables } from './indexed-db.js';
 import { readItem, writeItem } from './local-storage.js';
 import { isOvertaken, OVERTAKEN_CAUSE, recordOvertaking } from './overtaken-queues.js';
 import { QueueCopy, type QueueSender } from './queue-copy.js';
@@ -54,15 +54,19 @@ interface Author {
 }
 
 type Copy = QueueCopy<QueueClient>;
-type OrderedQueue = Pick<QueueHeader, 'clientId' | 'lockName' | 'predecessorIds'>;
+type OrderedQueue = Pick<
+  QueueHeader,
+  'clientId' | 'lockName' | 'createdAtMillis' | 'predecessorIds'
+>;
 
 /**
  * The queues of one partition whose locks this page holds, and the clients that send them.
  *
  * Invariant: a client's predecessors are the queues that its page knew to be ended when the client
  * was created. Its own queues are neither sent nor adopted while a predecessor is pending in another
- * client, and a failed read does not end that wait. A queue of the `resume` option waits
- * only for its own predecessors, and an adopted one never, so clients cannot wait for each other.
+ * client, and a failed read does not end that wait. An ended client's queue waits only for
+ * predecessors that are older than all pending queues of its sender. The sender of the oldest queue
+ * therefore never waits, whichever queues the `resume` option brings back.
  *
  * The asynchronous methods must not overlap.
  */
@@ -86,8 +90,8 @@ export class StoredQueues {
   readonly #discardIds = new WeakMap<Copy, string | undefined>();
   /** The locks that have no queue and no client yet. */
   readonly #reservedLockNames = new Set<string>();
-  /** The pending queues that are stored and not here. */
-  readonly #foreignIds = new Set<string>();
+  /** The `createdAtMillis` of each queue that has stored pending writes which are not here. */
+  readonly #foreignTimes = new Map<string, number>();
   /** Those of the last read, which may have a queue of the `resume` option. */
   #foreignHeaders: readonly QueueHeader[] = [];
   /** The queues that this page has released. They precede its clients, whichever tab resumes them. */
@@ -149,21 +153,54 @@ export class StoredQueues {
     void this.#updateLocks();
   }
 
-  /** Whether one of `predecessorIds` may be pending in a client other than `client`, or in none. */
-  isWaiting(
-    client: QueueClient,
-    predecessorIds: readonly string[] = this.#authors.get(client)?.predecessorIds ?? [],
-  ): boolean {
+  /** Whether a predecessor of the client's own writes may be pending in another client, or in none. */
+  isWaiting(client: QueueClient): boolean {
+    const predecessorIds = this.#authors.get(client)?.predecessorIds ?? [];
+    return predecessorIds.some((id) => this.#isPendingElsewhere(id, client));
+  }
+
+  /** Like {@link isWaiting}, for `queue` of an ended client. */
+  isQueueWaiting(client: QueueClient, queue: WriteQueue): boolean {
+    const times = this.#listCopies(client)
+      .filter(({ isPending }) => isPending)
+      .map(({ origin }) => origin.createdAtMillis);
+    const predecessorIds = this.#getCopy(queue)?.origin.predecessorIds ?? [];
     return predecessorIds.some(
-      (id) => this.#isPending(id) && this.#copies.get(id)?.sender !== client,
+      (id) =>
+        this.#isPendingElsewhere(id, client) &&
+        this.#precedes(id, Math.min(this.getCreationTime(queue), ...times)),
     );
   }
 
-  listPredecessorIds(clientId: string): readonly string[] {
-    if (!this.#copies.has(clientId)) {
-      this.#trackQueues();
+  getCreationTime(queue: WriteQueue): number {
+    return this.#getCopy(queue)?.origin.createdAtMillis ?? Infinity;
+  }
+
+  /**
+   * Stores the order of `queues`, which are of one `resume` string, and precede the client's own. A
+   * common lock would not keep it, because another page can store any of them under its lock.
+   */
+  recordOrder(client: QueueClient, queues: readonly WriteQueue[]): void {
+    const copies = queues.flatMap((queue) => this.#getCopy(queue) ?? []);
+    const clientIds = copies.map(({ clientId }) => clientId);
+    const author = this.#authors.get(client);
+    if (author !== undefined) {
+      author.predecessorIds = [...new Set([...author.predecessorIds, ...clientIds])];
     }
-    return this.#copies.get(clientId)?.origin.predecessorIds ?? [];
+    let next: Copy | undefined;
+    for (const [index, copy] of [...copies.entries()].reverse()) {
+      const nextMillis = next?.origin.createdAtMillis ?? Infinity;
+      // Other pages may wait for it now, and can take over only the queues of an ended client.
+      if (copy.origin.createdAtMillis >= nextMillis && copy.origin.lockName === author?.lockName) {
+        copy.origin = { ...copy.origin, lockName: createLockName() };
+      }
+      copy.mergeOrder({
+        createdAtMillis: nextMillis - 1,
+        predecessorIds: clientIds.slice(0, index),
+      });
+      next = copy;
+    }
+    void this.#updateLocks();
   }
 
   /** Precedes each attempt of `client` to send the writes of `queue`. */
@@ -213,7 +250,7 @@ export class StoredQueues {
         for (const record of records) {
           const { queue } = WriteQueue.restore(record.state);
           this.#addIdleCopy(new QueueCopy(this.#partition, record.header, queue, record));
-          this.#foreignIds.delete(queue.clientId);
+          this.#foreignTimes.delete(queue.clientId);
         }
       }
       return headers.filter(({ clientId }) => !this.#copies.has(clientId));
@@ -259,10 +296,10 @@ export class StoredQueues {
   releaseIdleQueues(): void {
     const copies = this.#listCopies(undefined);
     if (copies.every(({ isSaved }) => isSaved)) {
-      for (const { clientId, isPending } of copies) {
+      for (const { clientId, isPending, origin } of copies) {
         this.#copies.delete(clientId);
         if (isPending) {
-          this.#foreignIds.add(clientId);
+          this.#foreignTimes.set(clientId, origin.createdAtMillis);
           this.#releasedIds.add(clientId);
         }
       }
@@ -325,7 +362,7 @@ export class StoredQueues {
       await prepare(tables);
       const losses = await this.#locks.findLostLocks(tables);
       const takenIds = await this.#findTakenQueues(tables);
-      const storedKeys = await readKeys(tables.queues, this.#partition);
+      const headers = await this.#readStoredHeaders(tables);
       if (losses.size + takenIds.size > 0) {
         this.#handleLostLocks(losses, takenIds);
       }
@@ -334,10 +371,9 @@ export class StoredQueues {
       this.#hasPassedFence = true;
       this.#trackQueues();
       const copies = [...this.#copies.values()];
-      const storedIds = new Set(storedKeys.map(([, clientId]) => clientId));
+      copies.forEach((copy) => this.#saveCopy(tables, copy, headers));
       const remaining = copies.filter(({ queue }) => queue.size > 0);
-      const decided = copies.filter(({ isDecided }) => isDecided);
-      copies.forEach((copy) => copy.save(tables, storedIds.has(copy.clientId)));
+      const decided = copies.filter((copy) => copy.isDecided && !copy.hasLongerRecord);
       this.#locks.renewLocks?.(tables, new Set(remaining.map(({ origin }) => origin.lockName)));
       // A resent write must commit with the tombstone, but a full quota must not abort a mere deletion.
       if (remaining.length > 0) {
@@ -359,9 +395,10 @@ export class StoredQueues {
     const answered = [...this.#copies.values()].filter(({ isAnswered }) => isAnswered);
     this.#copies.forEach((copy) => copy.handleFailedSave(isOwner));
     if (isQuotaFull && answered.length > 0) {
-      await this.#runSave((tables) =>
-        answered.forEach((copy) => copy.isAnswered && copy.save(tables, true)),
-      ).catch(() => undefined);
+      await this.#runSave(async (tables) => {
+        const headers = await this.#readStoredHeaders(tables);
+        answered.forEach((copy) => copy.isAnswered && this.#saveCopy(tables, copy, headers));
+      }).catch(() => undefined);
     }
   }
 
@@ -369,14 +406,44 @@ export class StoredQueues {
   recordUnsavedWrites(permitId: string): void {
     this.#trackQueues();
     const isRecordable = !this.#hasUnsavedHoldChange();
+    const copies = [...this.#copies.values()].sort(
+      (left, right) => left.origin.createdAtMillis - right.origin.createdAtMillis,
+    );
+    // The next client would send a later write without the earlier one that it builds on.
+    const followsGap = ({ origin }: Copy, index: number) =>
+      copies
+        .slice(0, index)
+        .some(
+          (earlier) =>
+            (earlier.origin.lockName === origin.lockName ||
+              origin.predecessorIds?.includes(earlier.clientId)) &&
+            earlier.hasUnrecordedWrites,
+        );
     // The process can end between two calls of localStorage, so no deletion precedes an update.
-    [...this.#copies.values()]
-      .filter((copy) => !(isRecordable && copy.recordUnsavedWrites(permitId)))
+    copies
+      .filter(
+        (copy, index) =>
+          !(isRecordable && !followsGap(copy, index) && copy.recordUnsavedWrites(permitId)),
+      )
       .forEach((copy) => copy.deleteUnsavedHeader());
   }
 
   deleteUnsavedHeaders(): void {
     this.#copies.forEach((copy) => copy.deleteUnsavedHeader());
+  }
+
+  #readStoredHeaders(tables: Tables): Promise<QueueHeader[]> {
+    return readValues<QueueHeader>(tables.queues, this.#partition);
+  }
+
+  #saveCopy(tables: Tables, copy: Copy, headers: readonly QueueHeader[]): void {
+    const stored = headers.find(({ clientId }) => clientId === copy.clientId);
+    copy.save(tables, stored);
+    if (stored && copy.hasLongerRecord && !stored.holdCause) {
+      this.#foreignTimes.set(stored.clientId, stored.createdAtMillis);
+    } else {
+      this.#foreignTimes.delete(copy.clientId);
+    }
   }
 
   async #runSave(action: (tables: Tables) => unknown): Promise<void> {
@@ -426,7 +493,9 @@ export class StoredQueues {
     const hasResent = lost.some(({ hasUnsavedDecision }) => hasUnsavedDecision);
     const resending = copies.filter((copy) => hasResent && copy.isPending && !lost.includes(copy));
     const pending = lost.filter(({ isPending }) => isPending);
-    pending.forEach(({ clientId }) => this.#foreignIds.add(clientId));
+    pending.forEach(({ clientId, origin }) =>
+      this.#foreignTimes.set(clientId, origin.createdAtMillis),
+    );
     for (const [client, author] of this.#authors) {
       if (losses.has(author.lockName)) {
         author.lockName = createLockName();
@@ -524,7 +593,28 @@ export class StoredQueues {
   }
 
   #isPending(clientId: string): boolean {
-    return this.#copies.get(clientId)?.isPending ?? this.#foreignIds.has(clientId);
+    return this.#copies.get(clientId)?.isPending === true || this.#foreignTimes.has(clientId);
+  }
+
+  #isPendingElsewhere(clientId: string, client: QueueClient): boolean {
+    const copy = this.#copies.get(clientId);
+    return copy?.isPending ? copy.sender !== client : this.#foreignTimes.has(clientId);
+  }
+
+  /** Whether the queue `clientId` is pending, and older than `timeMillis`. */
+  #precedes(clientId: string, timeMillis: number): boolean {
+    const copy = this.#copies.get(clientId);
+    const createdAtMillis = copy?.isPending
+      ? copy.origin.createdAtMillis
+      : this.#foreignTimes.get(clientId);
+    return createdAtMillis !== undefined && createdAtMillis < timeMillis;
+  }
+
+  #getCopy({ clientId }: WriteQueue): Copy | undefined {
+    if (!this.#copies.has(clientId)) {
+      this.#trackQueues();
+    }
+    return this.#copies.get(clientId);
   }
 
   #hasUnsavedHoldChange(): boolean {
@@ -538,9 +628,12 @@ export class StoredQueues {
     const localIds = [...this.#copies.values(), ...this.#discarded].map(({ clientId }) => clientId);
     const headers = allHeaders.filter(({ clientId }) => !localIds.includes(clientId));
     this.#foreignHeaders = headers;
-    this.#foreignIds.clear();
-    for (const { clientId } of headers.filter(({ holdCause }) => !holdCause)) {
-      this.#foreignIds.add(clientId);
+    this.#foreignTimes.clear();
+    for (const { clientId, createdAtMillis, holdCause } of allHeaders) {
+      const isForeign = !localIds.includes(clientId) || this.#copies.get(clientId)?.hasLongerRecord;
+      if (isForeign && !holdCause) {
+        this.#foreignTimes.set(clientId, createdAtMillis);
+      }
     }
     this.#forgetFinishedQueues();
     return headers;
@@ -556,8 +649,10 @@ export class StoredQueues {
   /** Returns those that may follow the queues `ownedIds`: all of one lock, or none. */
   #selectAdoptable<Queue extends OrderedQueue>(queues: Queue[], ownedIds: string[]): Queue[] {
     const availableIds = [...ownedIds, ...queues.map(({ clientId }) => clientId)];
-    const blocked = queues.find(({ predecessorIds }) =>
-      predecessorIds?.some((id) => this.#isPending(id) && !availableIds.includes(id)),
+    const blocked = queues.find(({ predecessorIds, createdAtMillis }) =>
+      predecessorIds?.some(
+        (id) => this.#precedes(id, createdAtMillis) && !availableIds.includes(id),
+      ),
     );
     const others = queues.filter(({ lockName }) => lockName !== blocked?.lockName);
     return blocked === undefined ? queues : this.#selectAdoptable(others, ownedIds);
@@ -570,7 +665,12 @@ export class StoredQueues {
         if (queue.size > 0 && !this.#copies.has(queue.clientId)) {
           const times = Array.from(this.#copies.values(), ({ origin }) => origin.createdAtMillis);
           this.#lastCreatedAtMillis =
-            Math.max(Date.now() - 1, this.#lastCreatedAtMillis, ...times) + 1;
+            Math.max(
+              Date.now() - 1,
+              this.#lastCreatedAtMillis,
+              ...times,
+              ...this.#foreignTimes.values(),
+            ) + 1;
           const { configuredPrincipal } = client;
           // This copy replaces another tab's header, and must remain that of an ended client.
           const stored = this.#foreignHeaders.find(({ clientId }) => clientId === queue.clientId);

@@ -29,8 +29,12 @@ export class WriteChain {
   /** The adopted queue that is tried ahead of an expired one. */
   #probedQueue: WriteQueue | undefined;
 
-  constructor(maxQueuedBytes: number) {
+  readonly #getCreationTime: (queue: WriteQueue) => number;
+
+  /** `getCreationTime` orders the adopted queues. Those of equal times keep the order of adoption. */
+  constructor(maxQueuedBytes: number, getCreationTime: (queue: WriteQueue) => number) {
     this.#maxQueuedBytes = maxQueuedBytes;
+    this.#getCreationTime = getCreationTime;
   }
 
   /** The queue whose client id the socket uses. */
@@ -72,26 +76,22 @@ export class WriteChain {
   }
 
   /**
-   * Continues `state`, ahead of the client's own writes and of the resumed ones that wait for it, and
-   * returns its pending writes. `current` may change.
+   * Continues `state`, ahead of the client's own writes and of later resumed ones, which may wait for
+   * it, and returns its pending writes. `current` may change.
    */
-  adopt(
-    state: QueueState,
-    listPredecessorIds: (queue: WriteQueue) => readonly string[] = () => [],
-  ): AdoptedWrite[] {
+  adopt(state: QueueState): AdoptedWrite[] {
     const { queue, writes } = WriteQueue.restore(state);
     if (state.holdCause !== undefined) {
       this.#heldQueues.push(queue);
       return [];
     }
     if (queue.size > 0) {
-      const follows = (later: WriteQueue, earlier: WriteQueue) =>
-        listPredecessorIds(later).includes(earlier.clientId);
-      const minIndex = this.#adoptedQueues.findLastIndex((other) => follows(queue, other)) + 1;
+      const timeMillis = this.#getCreationTime(queue);
+      const minIndex =
+        this.#adoptedQueues.findLastIndex((other) => this.#getCreationTime(other) <= timeMillis) +
+        1;
       const successor =
-        this.#adoptedQueues
-          .slice(minIndex)
-          .find((other) => other.isShared && follows(other, queue)) ?? this.#ownQueue;
+        this.#adoptedQueues.slice(minIndex).find(({ isShared }) => isShared) ?? this.#ownQueue;
       successor.rewind();
       successor.setWindowSize();
       this.#adoptedQueues.splice(this.pendingQueues.indexOf(successor), 0, queue);
@@ -114,6 +114,13 @@ export class WriteChain {
       this.holdQueues([queue], new TenureError(holdCause.code, 'unknown', holdCause.message));
     }
     return [];
+  }
+
+  /** Precedes the first socket. */
+  sortAdoptedQueues(): void {
+    this.#adoptedQueues.sort(
+      (left, right) => this.#getCreationTime(left) - this.#getCreationTime(right),
+    );
   }
 
   /** Makes the queues that are adopted from now on independent of all others. */

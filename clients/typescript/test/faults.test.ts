@@ -32,10 +32,29 @@ test.each([
   await expect(runFaults(seed, LIBRARY_CODES)).resolves.not.toHaveLength(0);
 });
 
+test.each(Array.from({ length: SEED_COUNT }, (_, index) => FIRST_SEED + index))(
+  'keeps every edit of suspended clients under the faults of seed %i',
+  async (seed) => {
+    await expect(runFaults(seed, [LIBRARY_CODE], true)).resolves.not.toHaveLength(0);
+  },
+);
+
 // Without Web Locks, the machine sleeps, and another tab takes and resends a running tab's held write.
 test('lists no held write as refused that another tab has resent', () =>
   expectFailure('false refusal', async () => {
     await runFaults(153);
+  }));
+
+test('fails for a library that replaces a longer record', async () => {
+  const code = LIBRARY_CODE.replace('if (this.hasLongerRecord) {', 'if (false) {');
+
+  await expect(runFaults(5, [code], true)).rejects.toThrow(/lost/);
+});
+
+// A frozen tab has a stored queue as unsent, and another tab sends it from a string.
+test('repeats no write that another tab has sent from a string', () =>
+  expectFailure('duplicate', async () => {
+    await runFaults(2037, [LIBRARY_CODE], true);
   }));
 
 test('repeats the history of a seed', async () => {

@@ -2246,3 +2246,29 @@ test.each(['connects', 'ends', 'stays unconnected'])(
     expect(client.listHeldWrites()).toEqual([]);
   },
 );
+
+test.each([true, false])(
+  'sends nothing ahead of or alone behind a write that exceeds localStorage: resumes=%s',
+  async (resumes) => {
+    browser.network.setOnline(false);
+    browser.storage.fault = 'quota';
+    const payloads = [`a/old=${'x'.repeat(1_100_000)}`, 'a/new=1'];
+    let resume: string[] = [];
+    for (const payload of payloads) {
+      const tab = await browser.openTab({}, resume);
+      await sendAndFlush(tab, payload);
+      tab.dispatchEvent('pagehide');
+      resume = [tab.client.suspend()];
+      tab.crash();
+    }
+    browser.storage.fault = 'none';
+    browser.network.setOnline(true);
+
+    const { client } = await browser.openTab({}, resumes ? resume : []);
+    await browser.waitFor(client.send('a/last=1'));
+
+    const keys = listAppliedPayloads().map((payload) => payload.split('=')[0]);
+    expect(keys).toEqual(resumes ? ['a/old', 'a/new', 'a/last'] : ['a/last']);
+    expect(client.listHeldWrites()).toEqual([]);
+  },
+);

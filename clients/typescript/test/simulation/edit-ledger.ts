@@ -15,6 +15,7 @@ interface Edit extends EditBasis {
   /** Whether a `flush` has promised that it is on disk. */
   isSaved: boolean;
   wasResent: boolean;
+  wasHeld?: boolean;
   /** How often the user has resent it although it might have been applied. */
   unknownResendCount: number;
   /** Whether a `flush` has promised that its discard is on disk. */
@@ -27,6 +28,7 @@ interface Edit extends EditBasis {
 /** The model of what the library promises about each edit. Payloads are unique. */
 export class EditLedger {
   readonly #edits = new Map<string, Edit>();
+  readonly #resumedEdits = new Map<object, Edit[]>();
 
   /** Returns the new edit's payload. */
   createEdit(key: string, principal: string, author: object, basis: EditBasis): string {
@@ -55,6 +57,15 @@ export class EditLedger {
       if (edit.state === 'open' && !edit.isSaved) {
         edit.state = 'forfeited';
       }
+    }
+  }
+
+  /** `author` has started with `payloads`, which its own edits must follow. */
+  resumeEdits(author: object, payloads: readonly string[]): void {
+    const edits = payloads.map((payload) => this.getEdit(payload));
+    this.#resumedEdits.set(author, edits);
+    for (const edit of edits) {
+      edit.state = edit.state === 'forfeited' ? 'open' : edit.state;
     }
   }
 
@@ -88,6 +99,12 @@ export class EditLedger {
       if (!edit.wasResent) {
         if (edit.index < (lastIndexes.get(edit.author) ?? 0)) {
           throw new Error(`wrong order: ${payload} follows a later edit of its tab`);
+        }
+        const skipped = this.#resumedEdits
+          .get(edit.author)
+          ?.find((earlier) => !counts.has(earlier) && !earlier.wasHeld);
+        if (skipped !== undefined) {
+          throw new Error(`wrong order: ${payload} precedes the resumed edit ${skipped.index}`);
         }
         lastIndexes.set(edit.author, edit.index);
       }

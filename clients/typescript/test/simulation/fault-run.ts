@@ -1,5 +1,5 @@
 import { isDeepStrictEqual } from 'node:util';
-import { decodeText, formatPosition, type Result } from '../../src/index.js';
+import { decodeText, formatPosition, type HeldWrite, type Result } from '../../src/index.js';
 import { EditLedger } from './edit-ledger.js';
 import { HOUR_MILLIS } from './model-object.js';
 import { compileLibrary, LIBRARY_CODE, SimulatedBrowser, type Tab } from './simulated-browser.js';
@@ -19,16 +19,38 @@ const STORAGE_FAULTS: StorageFault[] = [
   'unavailable',
 ];
 
+const RESUME_ACTION_NAMES = [
+  'flush',
+  'openTab',
+  'crashTab',
+  'hidePage',
+  'goOnline',
+  'blockSockets',
+  'changeOwner',
+  'failStorage',
+  'fillLocalStorage',
+  'repairStorage',
+  'freezeTab',
+  'resumeTabs',
+];
+
+type Actions = Record<string, [weight: number, action: (tab: Tab) => unknown]>;
+
 /**
  * Runs the library under the faults of `seed`. Returns the history, or throws a violation. Each tab
  * runs one of `libraryCodes`. Every third seed has no Web Locks, unless there are several libraries.
+ * With `usesResume`, tabs also suspend their clients, and any later tabs resume those strings.
  */
-export async function runFaults(seed: number, libraryCodes = [LIBRARY_CODE]): Promise<string[]> {
+export async function runFaults(
+  seed: number,
+  libraryCodes = [LIBRARY_CODE],
+  usesResume = false,
+): Promise<string[]> {
   const browser = new SimulatedBrowser(seed);
   browser.storage.hasWebLocks = seed % 3 !== 0 || libraryCodes.length > 1;
-  const run = new FaultRun(browser, libraryCodes);
+  const run = new FaultRun(browser, usesResume ? libraryCodes.map(lowerUnloadLimit) : libraryCodes);
   try {
-    await run.injectFaults();
+    await run.injectFaults(usesResume);
     await run.recover();
     return run.history;
   } catch (error) {
@@ -37,6 +59,11 @@ export async function runFaults(seed: number, libraryCodes = [LIBRARY_CODE]): Pr
   } finally {
     browser.restoreGlobals();
   }
+}
+
+/** Makes a few edits exceed what an unload puts into localStorage. */
+function lowerUnloadLimit(code: string): string {
+  return code.replace(/(?<=MAX_UNSAVED_BYTES = )[^;]+/, '20');
 }
 
 /** Checks safety after every step, and after the faults that no edit is lost or left behind. */
@@ -60,6 +87,7 @@ class FaultRun {
   #restoreItems: (() => void) | undefined;
   /** The tabs that have had each payload, in order. All but the last may have lost their lease. */
   readonly #holders = new Map<string, Set<Tab>>();
+  readonly #suspendedStrings: string[] = [];
   #deletionCount = 0;
   #runningDeletionCount = 0;
 
@@ -68,10 +96,10 @@ class FaultRun {
     this.#browser = browser;
   }
 
-  async injectFaults(): Promise<void> {
+  async injectFaults(usesResume: boolean): Promise<void> {
     const { random } = this.#browser;
     // Each seed leaves out some kinds of action, so that the others meet more often.
-    const actions = Object.entries(this.#listActions())
+    const actions = Object.entries(usesResume ? this.#listResumeActions() : this.#listActions())
       .filter(([, [weight]]) => weight > 2 || random.drawFraction() < 0.7)
       .flatMap(([name, [weight, action]]) =>
         Array.from({ length: weight }, () => ({ name, action })),
@@ -84,6 +112,27 @@ class FaultRun {
       await this.#browser.advanceTime(random.drawInteger(this.#draw([5, 50, 300, 1500])));
       this.#checkState();
     }
+    if (usesResume) {
+      await this.#checkProgress();
+    }
+  }
+
+  /** Ends the faults. Running tabs must then not wait for each other. */
+  async #checkProgress(): Promise<void> {
+    this.history.push('all tabs connect');
+    this.#repairStorage();
+    await this.#resumeTabs();
+    this.#browser.network.setOnline(false);
+    this.#browser.network.setOnline(true);
+    const listStuckTabs = () =>
+      [...this.#tabs].filter(
+        ({ client }) => client.status !== 'closed' && client.pendingWriteCount > 0,
+      );
+    await this.#browser
+      .waitUntil(() => listStuckTabs().length === 0)
+      .catch(() => {
+        throw new Error(`stuck: running tabs have ${listStuckTabs().map(listPayloads).join('; ')}`);
+      });
   }
 
   /** Ends the faults. One running tab of each user must then deliver or offer all that is left. */
@@ -127,7 +176,53 @@ class FaultRun {
     this.history.push(...browser.object.log.map((write) => JSON.stringify(write)));
   }
 
-  #listActions(): Record<string, [weight: number, action: (tab: Tab) => unknown]> {
+  /** Two tabs that resume one string decide its held writes separately, so these faults hold few. */
+  #listResumeActions(): Actions {
+    const actions = Object.entries(this.#listActions());
+    const { storage, network } = this.#browser;
+    return {
+      ...Object.fromEntries(actions.filter(([name]) => RESUME_ACTION_NAMES.includes(name))),
+      edit: [6, (tab) => this.#makeEdits(tab)],
+      goOffline: [8, () => network.setOnline(false)],
+      fillQuota: [3, () => (storage.fault = 'quota')],
+      suspend: [6, (tab) => this.#suspendTab(tab)],
+      resume: [6, () => this.#tabs.size <= MAX_TAB_COUNT && this.#resumeString(this.#draw([0, 1]))],
+    };
+  }
+
+  async #suspendTab(tab: Tab): Promise<void> {
+    if (this.#draw([true, true, false])) {
+      this.#makeEdits(tab);
+    }
+    if (this.#draw([true, false])) {
+      tab.dispatchEvent('pagehide');
+    }
+    this.#suspendedStrings.push(tab.client.suspend());
+    await this.#browser.advanceTime(this.#draw([0, 0, 100]));
+    this.#crashTab(tab);
+    if (this.#tabs.size < MAX_TAB_COUNT && this.#draw([true, false])) {
+      await this.#openTab();
+    }
+    if (this.#draw([true, true, false])) {
+      await this.#resumeString(this.#draw([0, 0, 1]));
+    }
+  }
+
+  /** Resumes the last string, of which `retainedCount` copies remain. The new tab may end at once. */
+  async #resumeString(retainedCount: number): Promise<void> {
+    const strings = this.#suspendedStrings.splice(-1);
+    this.#suspendedStrings.unshift(...strings.slice(0, retainedCount));
+    const tab = await this.#openTab(strings);
+    const ending = this.#draw(['none', 'none', 'crash', 'suspend']);
+    if (ending === 'crash') {
+      await this.#browser.waitFor(this.#flushStore(tab));
+      this.#crashTab(tab);
+    } else if (ending === 'suspend') {
+      await this.#suspendTab(tab);
+    }
+  }
+
+  #listActions(): Actions {
     const browser = this.#browser;
     const { object, network, storage, random } = browser;
     return {
@@ -268,11 +363,15 @@ class FaultRun {
     await this.#browser.sleep(hours * HOUR_MILLIS);
   }
 
-  async #openTab(): Promise<Tab> {
+  async #openTab(resume: string[] = []): Promise<Tab> {
     const erasedEpoch = this.#erasedEpoch;
     this.#browser.loadLibrary = this.#draw(this.#libraries);
-    const tab = await this.#browser.openTab();
+    const tab = await this.#browser.openTab({}, resume);
     const { client } = tab;
+    if (resume.length > 0) {
+      this.history.push(`resumed ${listPayloads(tab).join(' ')}`);
+      this.#ledger.resumeEdits(tab, listPayloads(tab));
+    }
     this.#checkErasures(tab, Math.min(erasedEpoch, this.#erasedEpoch));
     client.on('owner', ({ name }) => this.#deletedEpochs.set(tab, Number(name)));
     client.on(
@@ -280,9 +379,15 @@ class FaultRun {
       ({ error }) => error?.code === 'object_deleted' && this.#handleObjectDeleted(tab),
     );
     this.#tabs.add(tab);
+    const recordHolds = (writes: readonly HeldWrite[]) =>
+      writes.forEach(({ payload }) => (this.#ledger.getEdit(decodeText(payload)).wasHeld = true));
+    recordHolds(client.listHeldWrites());
+    client.on('held', recordHolds);
     client
       .listPendingPayloads()
-      .forEach((payload, index) => this.#watchAnswer(payload, client.resumedWrites[index]));
+      .forEach((payload, index, { length }) =>
+        this.#watchAnswer(payload, client.resumedWrites.at(index - length)),
+      );
     client.on('adopted', (writes) => {
       this.history.push(`adopted ${writes.length} writes`);
       writes.forEach(({ payload, answer }) => this.#watchAnswer(payload, answer));

@@ -179,7 +179,10 @@ export class SimulatedBrowser {
   }
 
   /** Opens a client with an offline store for the user who is signed in. */
-  async openTab(options: Partial<Library.OfflineStoreOptions> = {}): Promise<Tab> {
+  async openTab(
+    options: Partial<Library.OfflineStoreOptions> = {},
+    resume: string[] = [],
+  ): Promise<Tab> {
     const page = this.openPage();
     const { OfflineStore, TenureClient } = page.library;
     const principal = this.signedInUser;
@@ -190,6 +193,7 @@ export class SimulatedBrowser {
       ...options,
       token: () => this.signedInUser,
       store,
+      resume,
     });
     return { ...page, principal, store, client };
   }
