@@ -86,9 +86,9 @@ The other boards' median rose from 12 to about 120 ms, because 24,000 sockets we
 
 **After an outage,** the log closes within a second, and the boards run 3 to 5 s later. Clients that were refused wait 2 s, and the states compete with the backlog. Which matters more was not measured.
 
-## After the fix of the heirs, on 56625e97
+## After the fix of the heirs
 
-The same script ran once more, on worse machines: the host took 12 to 18% of the nodes' CPU, 40 to 54% of several nodes', and up to 55% of the bucket's. Without a fault, the median second had a p99 of 220 to 400 ms, and single writes took 2 to 10 s.
+The same script ran on 56625e97, on worse machines: the host took 12 to 18% of the nodes' CPU, 40 to 54% of several nodes', and up to 55% of the bucket's. Without a fault, the median second had a p99 of 220 to 400 ms, and single writes took 2 to 10 s.
 66.9 million writes were confirmed, none failed, and every board was read back. `verify` then passed for all 52,020 objects in 79 s, and `losses` listed none.
 
 | | a48b3a4d | 56625e97 |
@@ -101,6 +101,18 @@ The same script ran once more, on worse machines: the host took 12 to 18% of the
 
 So the claims are gone, but **this run shows no gain in the slowest write.** The owners with the slowest writes of the whole run were mostly those with the most stolen CPU, and the last writes before the cut already took up to 15 s.
 Boards started on all heirs alike until 19 s after the cut, whatever their CPU, which suggests that their clients came late. That was not traced.
+
+48f843b7 also has the later fixes to the limiter, the hedges and the search for creators. Its machines were about as starved. It confirmed 66.9 million writes, none failed, every board was read back, and `losses` listed none.
+
+| | 56625e97 | 48f843b7 |
+|---|---|---|
+| Attempted PUTs a second, against the limit of 3,500: the creation's busiest 10 s; the claims after the restart | 5,900; 5,400 | 11,100; 8,400 |
+| Restart: slowest write | 59 s | 58 s |
+| Zone: slowest write; that of the median generator | 24 s; 11 s | 41 s; 16 s |
+| Zone: boards that needed a claim before they started | 13 | 11 |
+
+The limiter that keeps its window under constant throttling thus makes up to twice the attempts at a shared limit, and the phases took about as long. The zone was slower.
+Four surviving nodes lost 37 to 60% of their CPU during it, as five did in the run before, so one run of each cannot tell the machines from a regression.
 
 ## On one machine
 
