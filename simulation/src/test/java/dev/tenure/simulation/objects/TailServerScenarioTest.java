@@ -3,15 +3,18 @@ package dev.tenure.simulation.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.client.protocol.SessionListener;
 import dev.tenure.core.cluster.ClusterConfig;
 import dev.tenure.core.object.ownership.ActivationConfig;
 import dev.tenure.core.port.PeerNetwork.Lane;
+import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.fleet.SimulationConfigs;
 import dev.tenure.simulation.port.FrameFaults;
 import dev.tenure.simulation.port.SimulatedNetwork;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +71,31 @@ class TailServerScenarioTest {
                 node.getTraffic().getBucketRequestCounts().getOrDefault("GET heads", 0L)
                     > ids.size() / 4)
         .hasSize(1);
+  }
+
+  @Test
+  void aStandbyReplacesACongestedDrainerWhoseHeadsFail() {
+    var notes = new NoteFleet(5);
+    killOwnerOfTails(notes, 100);
+    notes.fleet.getNodes().forEach(node -> node.getTraffic().resetCounts());
+    Predicate<SimulatedNode> hasReadHeads =
+        node -> node.getTraffic().getBucketRequestCounts().containsKey("GET heads");
+    notes.waitUntil(
+        "a drain reads heads", () -> notes.fleet.getNodes().stream().anyMatch(hasReadHeads));
+    SimulatedNode drainer =
+        notes.fleet.getNodes().stream().filter(hasReadHeads).findFirst().orElseThrow();
+
+    drainer.getBucketFaults().unavailablePrefix = HistoryKeys.HEAD_PREFIX;
+    // Each new lookup's first 503 counts as throttling.
+    for (int index = 100; index < 1000 && notes.getEventCount("log_drained") == 0; index++) {
+      notes
+          .connect(NoteFleet.getId(index), new SessionListener() {})
+          .setNodeFilter(drainer::equals);
+      notes.fleet.runFor(Duration.ofMillis(250));
+    }
+
+    assertThat(notes.getEventCount("log_drained")).isOne();
+    assertThat(notes.getEventCount("drain_started")).isEqualTo(2);
   }
 
   @Test

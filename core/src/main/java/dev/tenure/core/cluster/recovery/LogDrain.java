@@ -88,7 +88,10 @@ final class LogDrain implements Cancellable {
     return isLeaseWritten;
   }
 
-  /** Whether it has recently taken a step, or only yields to more urgent requests. */
+  /**
+   * Whether it has recently taken a step. Congestion extends that timeout, but does not suspend it,
+   * because the node's failing requests can be what counts as congestion.
+   */
   boolean isAdvancing() {
     long nowNanos = cluster.getNowNanos();
     long count =
@@ -97,10 +100,13 @@ final class LogDrain implements Cancellable {
       stepCount = count;
       lastStepNanos = nowNanos;
     }
+    long timeoutNanos =
+        cluster.cleanupBucket().isCongested()
+            ? 2 * cluster.config().getRevocationNanos()
+            : 2 * cluster.config().getRenewalIntervalNanos();
     return !context.isInOutage()
         && !context.damagedLogs().isDamaged(lease.incarnation())
-        && (nowNanos - lastStepNanos < 2 * cluster.config().getRenewalIntervalNanos()
-            || cluster.cleanupBucket().isCongested());
+        && nowNanos - lastStepNanos < timeoutNanos;
   }
 
   private Runnable unlessCancelled(Runnable step) {
