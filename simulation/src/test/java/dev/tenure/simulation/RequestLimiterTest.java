@@ -170,6 +170,29 @@ class RequestLimiterTest {
         .isLessThan(Duration.ofSeconds(1));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void letsBackgroundWritesPassFailingDeletions(boolean isThrottled) {
+    var node = new Node();
+    if (isThrottled) {
+      node.faults.unwritablePrefix = "garbage/";
+    } else {
+      node.faults.failingMethod = "DELETE";
+    }
+    var deletedCount = new AtomicInteger();
+    BucketClient background = node.client.withPriority(Priority.BACKGROUND);
+    for (int index = 0; index < 3000; index++) {
+      background.delete("garbage/" + index, deletedCount::incrementAndGet);
+      runFor(Duration.ofMillis(50));
+    }
+
+    assertThat(measureTime(node.startWrites(Priority.BACKGROUND, 100), 100))
+        .isLessThan(Duration.ofSeconds(3));
+    node.faults.clear();
+    assertThat(measureTime(deletedCount, 3000)).isLessThan(Duration.ofSeconds(30));
+    assertThat(background.hasFailures()).isFalse();
+  }
+
   @Test
   void raisesThePriorityOfAWaitingRequest() {
     Node node = startNodesOnLimitedStore(1).getFirst();

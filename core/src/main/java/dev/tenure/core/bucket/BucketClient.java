@@ -356,18 +356,26 @@ public final class BucketClient {
   }
 
   public Cancellable delete(String key, Runnable onDeleted) {
-    return this.<Bucket.Deleted>run(
-        Request.createWithoutBody(key, NO_HEDGE),
+    return runDeletion(
+        key,
         (target, listener) -> target.delete(key, result -> completeDelete(result, listener)),
         _ -> onDeleted.run());
   }
 
   public void deleteEarlierVersions(String key, Consumer<Bucket.Deleted> callback) {
-    run(
-        Request.createWithoutBody(key, NO_HEDGE),
+    runDeletion(
+        key,
         (target, listener) ->
             target.deleteEarlierVersions(key, result -> completeDelete(result, listener)),
         callback);
+  }
+
+  private Cancellable runDeletion(
+      String key, Attempt<Bucket.Deleted> attempt, Consumer<Bucket.Deleted> callback) {
+    var operation = new Operation<>(Request.createWithoutBody(key, NO_HEDGE), attempt, callback);
+    operation.isDeletion = true;
+    operation.submitAttempt();
+    return operation;
   }
 
   private static void completeDelete(
@@ -461,6 +469,7 @@ public final class BucketClient {
     private int inFlightCount;
     private long backoffNanos = MIN_BACKOFF_NANOS;
     private @Nullable Consumer<Failure> onExhausted;
+    private boolean isDeletion;
     private int failureCount;
     private @Nullable Long firstRetryNanos;
     private boolean done;
@@ -478,6 +487,12 @@ public final class BucketClient {
         waitingOperations.add(this);
         limiter.submit(waitingTicket);
       }
+    }
+
+    private RequestQueue selectQueue() {
+      return isDeletion && failureCount > 0
+          ? bucket.queue().getDeletionRetryQueue()
+          : bucket.queue();
     }
 
     void resubmitAttempt() {
@@ -516,7 +531,7 @@ public final class BucketClient {
 
     private final class AttemptRun implements AttemptListener<T> {
       final Ticket ticket =
-          new Ticket(bucket.queue(), request.isWrite(), request.byteCount(), this::start);
+          new Ticket(selectQueue(), request.isWrite(), request.byteCount(), this::start);
 
       private void start() {
         waitingTicket = null;
@@ -543,6 +558,10 @@ public final class BucketClient {
       @Override
       public void succeed(T result) {
         ticket.queue.consecutiveFailureCount = 0;
+        if (isDeletion) {
+          // Its first attempt has counted there.
+          bucket.queue().consecutiveFailureCount = 0;
+        }
         hasRetriedSinceSuccess = false;
         AttemptObserver observer = limiter.attemptObserver;
         if (observer != null) {

@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One client's attempts that wait in the {@link RequestLimiter}. Reads and writes wait apart,
@@ -35,6 +36,8 @@ final class RequestQueue {
       this.onStart = onStart;
     }
   }
+
+  private static final int MAX_CONCURRENT_DELETION_RETRIES = 8;
 
   final Priority priority;
   final Scheduler loop;
@@ -67,6 +70,8 @@ final class RequestQueue {
   /** Its next write in an outage starts no earlier. */
   long nextOutageWriteNanos;
 
+  private @Nullable RequestQueue deletionRetryQueue;
+
   RequestQueue(Priority priority, Scheduler loop, int maxConcurrency, boolean ignoresOutage) {
     this.priority = priority;
     this.loop = loop;
@@ -74,6 +79,20 @@ final class RequestQueue {
     this.ignoresOutage = ignoresOutage;
     this.nextOutageWriteNanos = loop.getMonotonicNanos();
     this.nextLogNanos = nextOutageWriteNanos;
+  }
+
+  /**
+   * Returns the queue for the retries of this one's deletions. Nothing bounds the number of
+   * background deletions that a bucket refuses, so no other request may wait behind them. Only its
+   * loop calls it.
+   */
+  RequestQueue getDeletionRetryQueue() {
+    if (priority != Priority.BACKGROUND) {
+      return this;
+    } else if (deletionRetryQueue == null) {
+      deletionRetryQueue = new RequestQueue(priority, loop, MAX_CONCURRENT_DELETION_RETRIES, false);
+    }
+    return deletionRetryQueue;
   }
 
   SequencedSet<Ticket> getTickets(Ticket ticket) {

@@ -13,9 +13,12 @@ import dev.tenure.simulation.fleet.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Due alarms of objects that cannot be activated do not block those of other objects. */
+/** Wake-ups that cannot finish do not block the alarms of other objects. */
 class WakeUpStarvationTest {
   private static final int REFUSED_OBJECT_COUNT = 450;
 
@@ -48,6 +51,24 @@ class WakeUpStarvationTest {
 
     assertThat(objects.getEventCount("schema_refused")).isPositive();
     assertThat(firedAlarms).as("the alarms that have fired").containsExactly("healthy");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"alarm early 100", "delete-object"})
+  void firesAnAlarmWhileTheBucketRefusesDeletions(String command) {
+    objects.post(FIRST, "alarm late 600");
+    List<ObjectId> ids =
+        IntStream.range(0, REFUSED_OBJECT_COUNT)
+            .mapToObj(index -> new ObjectId("test", "other" + index))
+            .toList();
+    ids.forEach(id -> objects.post(id, "fill a 100000"));
+    objects.runFor(Duration.ofSeconds(80));
+    objects.fleet.getNodes().forEach(node -> node.getBucketFaults().failingMethod = "DELETE");
+    ids.forEach(id -> objects.submit(id, "POST", command, "key", null));
+
+    objects.runFor(Duration.ofSeconds(540));
+
+    assertThat(firedAlarms).as("the alarms that have fired").contains("late");
   }
 
   private void restartFleet(int schemaVersion) {

@@ -61,6 +61,9 @@ final class WakeUpIndex {
   /** Runs the entries in {@link #failedKeys}, so that no first attempt waits behind them. */
   private final TaskLimiter retryLimiter = new TaskLimiter(MAX_CONCURRENT_COUNT);
 
+  /** Runs the entries of deleted objects, which keep their slots until their blobs are deleted. */
+  private final TaskLimiter deletionLimiter = new TaskLimiter(MAX_CONCURRENT_COUNT);
+
   private final ExpiringMap<String, Boolean> failedKeys;
   private final Set<String> takenKeys = new LinkedHashSet<>();
   private final PausedWakeUps pauses = new PausedWakeUps();
@@ -154,8 +157,14 @@ final class WakeUpIndex {
   }
 
   private void queueWakeUp(String key, long timeMillis, ObjectKey objectKey) {
-    (hasFailed(key) ? retryLimiter : limiter)
-        .submit(onDone -> wakeUp(key, timeMillis, objectKey, onDone));
+    selectLimiter(key).submit(onDone -> wakeUp(key, timeMillis, objectKey, onDone));
+  }
+
+  private TaskLimiter selectLimiter(String key) {
+    if (WakeUpEntry.parseDeletedRevision(key).isPresent()) {
+      return deletionLimiter;
+    }
+    return hasFailed(key) ? retryLimiter : limiter;
   }
 
   private boolean hasFailed(String key) {
@@ -185,6 +194,12 @@ final class WakeUpIndex {
       return;
     }
     BucketClient bucket = context.backgroundBucket();
+    // The bucket may refuse only deletions, which must not stop later wake-ups.
+    Runnable deleteEntry =
+        () -> {
+          bucket.delete(key, finish);
+          slotRelease.complete(true);
+        };
     OptionalLong deletedRevision = WakeUpEntry.parseDeletedRevision(key);
     if (deletedRevision.isPresent()) {
       Objects.requireNonNull(deletionHandler)
@@ -194,7 +209,7 @@ final class WakeUpIndex {
               WakeUpEntry.parseMaxDeletedEpoch(key),
               isFinished -> {
                 if (isFinished) {
-                  bucket.delete(key, finish);
+                  deleteEntry.run();
                 } else {
                   finish.run();
                 }
@@ -215,7 +230,7 @@ final class WakeUpIndex {
               _ -> {
                 timer.cancel();
                 failedKeys.remove(key);
-                bucket.delete(key, finish);
+                deleteEntry.run();
               },
               _ -> {
                 timer.cancel();
@@ -237,7 +252,7 @@ final class WakeUpIndex {
               objectKey,
               witness -> {
                 if (head != null && !witness.isAheadOf(head)) {
-                  bucket.delete(key, finish);
+                  deleteEntry.run();
                 } else if (witness.id() != null && !witness.isOwnerless()) {
                   callObject.accept(witness.id());
                 } else {
