@@ -199,6 +199,36 @@ class LostHeadTest extends DamageFixture {
 
   @Test
   void createsNoSecondOwnerBesideOneThatHasClaimedSinceItsAnswer() {
+    createDuringAnotherSearch();
+
+    loseHeadAndResumeSearch();
+
+    assertThat(objects.getEventCount("object_claimed")).as("the number of owners").isOne();
+  }
+
+  @Test
+  void createsNoSecondOwnerAfterTheFirstCreatorHasMovedTheObject() {
+    for (int index = 0; index < 3; index++) {
+      objects.fleet.addNode("zone-" + index);
+    }
+    objects.runFor(Duration.ofMinutes(1));
+    SimulatedNode owner = createDuringAnotherSearch();
+    objects.post(FIRST, "put a 1");
+    owner.shutDown(() -> {});
+    objects.runFor(Duration.ofSeconds(1));
+    SimulatedNode target = objects.findResidentOwner(FIRST).orElseThrow();
+
+    loseHeadAndResumeSearch();
+
+    assertThat(objects.getEventCount("rival_creators_asked")).isPositive();
+    assertThat(objects.fleet.getReadyNodes())
+        .filteredOn(
+            node -> node.getCore().getShard(FIRST).getObjectHost().findResident(FIRST) != null)
+        .containsExactly(target);
+  }
+
+  /** Returns the owner. The first node's search waits for its listing. */
+  private SimulatedNode createDuringAnotherSearch() {
     SimulatedNode creator = objects.fleet.getNodes().getFirst();
     creator.getBucketFaults().unavailablePrefix = "history/";
     activateOn(creator);
@@ -207,12 +237,18 @@ class LostHeadTest extends DamageFixture {
     activateOn(owner);
     objects.runFor(Duration.ofMillis(30));
     assertThat(objects.findResidentOwner(FIRST)).contains(owner);
+    return owner;
+  }
+
+  private void loseHeadAndResumeSearch() {
     deleteKeys(HEAD_KEY, HeadWitness.PREFIX);
-
+    SimulatedNode creator = objects.fleet.getNodes().getFirst();
     creator.getBucketFaults().clear();
-    objects.runFor(Duration.ofSeconds(1));
-
-    assertThat(objects.getEventCount("object_claimed")).as("the number of owners").isOne();
+    // A lookup without a waiting request would be abandoned.
+    for (int step = 0; step < 100; step++) {
+      activateOn(creator);
+      objects.runFor(Duration.ofMillis(10));
+    }
   }
 
   /** Only an earlier release creates a head beside a running owner. */

@@ -1,6 +1,7 @@
 package dev.tenure.core.object.ownership;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.core.object.ownership.OwnerSearch.Finding;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.UUID;
@@ -43,22 +44,32 @@ final class RivalCreators {
     return processIds.isEmpty();
   }
 
-  /** {@code callback} does not run after the end of the incarnation. */
-  void askRivals(Consumer<OwnerSearch.Finding> callback) {
+  /**
+   * Asks the rivals, and then the other peers, since a rival may have moved the object before its
+   * answer. {@code callback} does not run after the end of the incarnation.
+   */
+  void askRivals(Consumer<Finding> callback) {
     ownership.getHost().recordEvent("rival_creators_asked");
-    Set<UUID> askedIds = Set.copyOf(processIds);
+    Set<UUID> rivalIds = Set.copyOf(processIds);
     processIds.clear();
     isAsking = true;
-    ownership
-        .getOwnerSearch()
-        .findOwnerAmong(
-            objectId,
-            askedIds::contains,
-            found -> {
-              isAsking = false;
-              if (!ownership.isEnded()) {
-                callback.accept(found);
-              }
-            });
+    Consumer<Finding> finish =
+        found -> {
+          isAsking = false;
+          if (!ownership.isEnded()) {
+            callback.accept(found);
+          }
+        };
+    OwnerSearch search = ownership.getOwnerSearch();
+    search.findOwnerAmong(
+        objectId,
+        rivalIds::contains,
+        found -> {
+          if (found.owner().isPresent() || found.silent().isPresent() || found.isDelayed()) {
+            finish.accept(found);
+          } else {
+            search.findOwnerAmong(objectId, processId -> !rivalIds.contains(processId), finish);
+          }
+        });
   }
 }
