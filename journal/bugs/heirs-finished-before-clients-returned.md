@@ -20,6 +20,9 @@ The simulation had missed it, because its clients noticed a lost node at once.
 
 The slowest write was an error of that workload, whose clients stayed at a lost node although an earlier write was pending. Without it, the slowest took 5.5 s before and 3.6 s after, and 535 and 21 boards were claimed first.
 
+**Second fix.** An independent test showed that steady requests on a slow bucket added claims as fast as they were stored, so the heir never finished, and alarms were 137 s late.
+It now stops inheriting at the first claim that is stored over 16 s after the claims began. Waiting for a claim of a later inheritance instead took up to 35 s in the simulation, and let the backlog grow.
+
 **Cost.** While clients keep returning, the drain of each log waits for the full 16 s more often, and with it the alarms of objects without a request.
 
-**Tests.** `InheritanceTest`: `inheritsFromAllLogsOfAZoneWhileItsClientsReturn` and `inheritsWhileItsClaimsWait`.
+**Tests.** `InheritanceTest`: `inheritsFromAllLogsOfAZoneWhileItsClientsReturn`, `inheritsWhileItsClaimsWait` and `finishesWhileRequestsKeepArrivingOnASlowBucket`.

@@ -120,6 +120,23 @@ public class InheritanceTest extends DamageFixture {
   }
 
   /** Writes to {@code candidateCount} objects, and returns those that {@code owner} runs. */
+  @Test
+  void finishesWhileRequestsKeepArrivingOnASlowBucket() {
+    SimulatedNode owner = objects.findOwner(FIRST);
+    List<ObjectId> ids = createObjects(owner, 3300);
+    objects.fleet.getNodes().forEach(node -> node.getBucketFaults().addedOneWayNanos = 250_000_000);
+    objects.runFor(Duration.ofSeconds(10));
+    owner.kill();
+
+    for (ObjectId id : ids.subList(0, 900)) {
+      objects.submit(id, "POST", "append a 2", "key", null);
+      objects.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(objects.getEventCount("object_inherited")).isPositive();
+    assertThat(objects.getEventCount("drain_started")).isPositive();
+  }
+
   private List<ObjectId> createObjects(SimulatedNode owner, int candidateCount) {
     List<ObjectId> ids =
         IntStream.range(0, candidateCount)

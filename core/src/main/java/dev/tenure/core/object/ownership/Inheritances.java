@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's part in the successions in which its incarnation is an heir (R22). It inherits while
- * requests arrive or wait, then claims the heads, and goes on inheriting until those are stored.
+ * requests arrive or wait, then claims the heads, and goes on inheriting until those are stored or
+ * have advanced for {@link #MAX_DELAY_COUNT} drain delays.
  *
  * <p>The requests for all logs on all shards count together. A log also waits for the claims of the
  * others, which would delay those objects of its own that need a claim before they start.
@@ -49,6 +50,11 @@ public final class Inheritances {
     int unresolvedClaimCount;
     @Nullable Runnable onClaimsResolved;
     boolean isClaiming;
+    long claimingSinceNanos;
+
+    /** Whether it inherits no more, because new claims would keep it from finishing. */
+    boolean isClosed;
+
     boolean isFinished;
   }
 
@@ -73,6 +79,7 @@ public final class Inheritances {
     Inheritance inheritance = getInheritance(log);
     activity.recordRequest(host.scheduler().getMonotonicNanos());
     return !inheritance.isFinished
+        && !inheritance.isClosed
         && !inheritance.usedKeys.contains(objectKey)
         && isAccepting.getAsBoolean();
   }
@@ -101,6 +108,8 @@ public final class Inheritances {
                 runningClaimCount--;
                 inheritance.unresolvedClaimCount--;
                 lastClaimNanos = host.scheduler().getMonotonicNanos();
+                // While its claims are blocked, an object that needs one could not start.
+                inheritance.isClosed |= !isWithin(inheritance.claimingSinceNanos, MAX_DELAY_COUNT);
                 onEnded.run();
                 Runnable onResolved = inheritance.onClaimsResolved;
                 if (inheritance.unresolvedClaimCount == 0 && onResolved != null) {
@@ -124,6 +133,7 @@ public final class Inheritances {
     }
     if (!inheritance.isClaiming && !expectsRequests(inheritance)) {
       inheritance.isClaiming = true;
+      inheritance.claimingSinceNanos = host.scheduler().getMonotonicNanos();
       inheritance.claims.raiseConcurrency(host.node().getShardShare(MAX_CONCURRENT_CLAIMS));
     }
     Runnable retry = () -> finishInheritance(log, hasBacklog, onDone);
