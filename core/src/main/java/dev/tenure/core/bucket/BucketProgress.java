@@ -20,12 +20,16 @@ public final class BucketProgress {
   /** Below a store's timeout, so an attempt that fails sooner has not waited in a queue. */
   private static final long PROMPT_FAILURE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Well above the interval between the probes of a node whose requests keep failing. */
+  private static final long PROBE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(4);
+
   private volatile boolean isOutage;
 
   /** Whether a failure since the last success was one that a busy store causes too. */
   private volatile boolean mayBeOverloaded;
 
   private volatile long lastSuccessNanos;
+  private volatile long lastProbeSuccessNanos;
 
   /** The key of the first failure since the last success. */
   private @Nullable String failedKey;
@@ -36,6 +40,7 @@ public final class BucketProgress {
 
   BucketProgress(long nowNanos) {
     lastSuccessNanos = nowNanos;
+    lastProbeSuccessNanos = nowNanos - PROBE_LIFETIME_NANOS;
   }
 
   public boolean isOutage() {
@@ -47,9 +52,12 @@ public final class BucketProgress {
     return isFailureGeneral;
   }
 
-  /** Whether the outage consists only of errors and failed connections, and so is no overload. */
-  public boolean isErrorOutage() {
-    return isOutage && !mayBeOverloaded;
+  /**
+   * Whether the outage consists only of errors and failed connections, and so is no overload, and
+   * no recent probe shows that it concerns only some keys.
+   */
+  public boolean isErrorOutage(long nowNanos) {
+    return isOutage && !mayBeOverloaded && nowNanos - lastProbeSuccessNanos >= PROBE_LIFETIME_NANOS;
   }
 
   /** Returns the monotonic time of the last success, or that of this instance's creation. */
@@ -62,6 +70,7 @@ public final class BucketProgress {
    * keys of real requests may still fail.
    */
   public synchronized void recordProbeSuccess(long nowNanos) {
+    lastProbeSuccessNanos = nowNanos;
     lastSuccessNanos = nowNanos;
   }
 

@@ -36,6 +36,9 @@ public final class BucketFaults {
   /** Every request for a key with this prefix gets a 503. */
   public @Nullable String unavailablePrefix;
 
+  /** No request for a key with this prefix is answered. */
+  public @Nullable String hangingPrefix;
+
   /** Every write or deletion of a key with this prefix gets a 503. */
   public @Nullable String unwritablePrefix;
 
@@ -63,6 +66,7 @@ public final class BucketFaults {
     slowDownRate = 0;
     conflictingPrefix = null;
     unavailablePrefix = null;
+    hangingPrefix = null;
     unwritablePrefix = null;
     errorPagePrefix = null;
     failingMethod = null;

@@ -130,7 +130,7 @@ public final class SimulatedBucket implements Bucket {
       world.schedule(
           drawOneWayNanos(),
           () -> {
-            if (faults.outage == Outage.HANG) {
+            if (faults.outage == Outage.HANG || hasPrefix(key, faults.hangingPrefix)) {
               fail(TIMEOUT);
             } else if (faults.isBucketMissing) {
               fail(new Failure(404, "NoSuchBucket: the bucket does not exist"));

@@ -66,7 +66,7 @@ class WakeUpStarvationTest {
     objects.fleet.getNodes().forEach(node -> node.getBucketFaults().failingMethod = "DELETE");
     ids.forEach(id -> objects.submit(id, "POST", command, "key", null));
 
-    objects.runFor(Duration.ofSeconds(540));
+    objects.runFor(Duration.ofMinutes(9));
 
     assertThat(firedAlarms).as("the alarms that have fired").contains("late");
   }

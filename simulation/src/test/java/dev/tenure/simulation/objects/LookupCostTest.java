@@ -13,6 +13,7 @@ import dev.tenure.simulation.fleet.SimulatedClient;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketFaults;
 import dev.tenure.simulation.port.FrameFaults;
+import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.time.Duration;
@@ -33,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The bucket requests that it takes to find or activate an object. */
 class LookupCostTest {
   private static final int OBJECT_COUNT = 200;
+  private static final String FAILING_PREFIX = HistoryKeys.HEAD_PREFIX + "0";
 
   @Test
   void readsNoLeaseToJoinARunningObject() {
@@ -184,14 +186,10 @@ class LookupCostTest {
   @Test
   void opensAnObjectWhileTheHeadsOfOthersFail() {
     var notes = new NoteFleet(1);
-    String prefix = HistoryKeys.HEAD_PREFIX + "0";
-    Predicate<ObjectId> isFailing =
-        id -> HistoryKeys.getHeadKey(ObjectKey.of(id)).startsWith(prefix);
-    List<ObjectId> ids = IntStream.range(0, OBJECT_COUNT).mapToObj(NoteFleet::getId).toList();
-    notes.fleet.getNodes().getFirst().getBucketFaults().unavailablePrefix = prefix;
-    ids.stream().filter(isFailing).limit(4).forEach(id -> connect(notes, id, _ -> true));
+    notes.fleet.getNodes().getFirst().getBucketFaults().unavailablePrefix = FAILING_PREFIX;
+    listIds(true, 4).forEach(id -> connect(notes, id, _ -> true));
 
-    for (ObjectId id : ids.stream().filter(isFailing.negate()).limit(10).toList()) {
+    for (ObjectId id : listIds(false, 10)) {
       notes.fleet.runFor(Duration.ofMillis(2300));
       assertThat(notes.get(id, "a")).isEmpty();
     }
@@ -235,12 +233,8 @@ class LookupCostTest {
   @ValueSource(booleans = {false, true})
   void opensObjectsBesideManyWhoseHeadsFail(boolean areSocketsOpen) {
     var notes = new NoteFleet(1);
-    String prefix = HistoryKeys.HEAD_PREFIX + "0";
-    Predicate<ObjectId> isFailing =
-        id -> HistoryKeys.getHeadKey(ObjectKey.of(id)).startsWith(prefix);
-    List<ObjectId> ids = IntStream.range(0, 4000).mapToObj(NoteFleet::getId).toList();
-    notes.fleet.getNodes().getFirst().getBucketFaults().unavailablePrefix = prefix;
-    for (ObjectId id : ids.stream().filter(isFailing).limit(OBJECT_COUNT).toList()) {
+    notes.fleet.getNodes().getFirst().getBucketFaults().unavailablePrefix = FAILING_PREFIX;
+    for (ObjectId id : listIds(true, OBJECT_COUNT)) {
       if (areSocketsOpen) {
         connect(notes, id, _ -> true);
       } else {
@@ -250,7 +244,7 @@ class LookupCostTest {
     }
     notes.fleet.runFor(Duration.ofSeconds(40));
 
-    for (ObjectId id : ids.stream().filter(isFailing.negate()).limit(10).toList()) {
+    for (ObjectId id : listIds(false, 10)) {
       SimulatedClient client = connect(notes, id, _ -> true);
       notes.fleet.runFor(Duration.ofSeconds(2));
       assertThat(client.getSession().isAttached()).as("whether %s is open", id).isTrue();
@@ -258,6 +252,66 @@ class LookupCostTest {
     if (!areSocketsOpen) {
       assertThat(notes.getEventCount("activation_abandoned")).isEqualTo(OBJECT_COUNT);
     }
+  }
+
+  @Test
+  void refusesNoLookupBesideObjectsWhoseClaimsFail() {
+    var notes = new NoteFleet(1);
+    notes.fleet.getNodes().getFirst().getBucketFaults().unwritablePrefix = FAILING_PREFIX;
+    listIds(true, 100).forEach(id -> notes.submit(id, "GET", "a", "", null, _ -> {}));
+    notes.fleet.runFor(Duration.ofSeconds(10));
+
+    for (ObjectId id : listIds(false, 20)) {
+      notes.fleet.runFor(Duration.ofMillis(1700));
+      assertThat(notes.get(id, "a")).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(message = "the objects that have opened")
+  void opensObjectsBesideManyWhoseHeadsHang() {
+    var notes = new NoteFleet(1);
+    notes.fleet.getNodes().getFirst().getBucketFaults().hangingPrefix = FAILING_PREFIX;
+    for (ObjectId id : listIds(true, 400)) {
+      notes.submit(id, "GET", "a", "", null, _ -> {});
+      notes.fleet.runFor(Duration.ofMillis(50));
+    }
+    var results = new ArrayList<InvocationResult.Final>();
+
+    listIds(false, 20).forEach(id -> notes.submit(id, "GET", "a", "", null, results::add));
+    notes.fleet.runFor(Duration.ofSeconds(2));
+
+    assertThat(results)
+        .as("the objects that have opened")
+        .hasSize(20)
+        .hasOnlyElementsOfType(InvocationResult.Answered.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @ExpectedFailure(message = "the refusals")
+  void refusesALookupEarlyIfTheBucketHangsOrThrottles(boolean isThrottled) {
+    var notes = new NoteFleet(1);
+    notes.put(NoteFleet.getId(0), "a", "1");
+    BucketFaults faults = notes.fleet.getNodes().getFirst().getBucketFaults();
+    faults.outage = isThrottled ? BucketFaults.Outage.NONE : BucketFaults.Outage.HANG;
+    faults.slowDownRate = isThrottled ? 1 : 0;
+    var results = new ArrayList<InvocationResult.Final>();
+
+    notes.submit(NoteFleet.getId(1), "PUT", "a", "1", null, results::add);
+    notes.fleet.runFor(Duration.ofSeconds(2));
+
+    assertThat(results).as("the refusals").hasSize(1);
+  }
+
+  /** Returns objects whose heads have, or lack, {@link #FAILING_PREFIX}. */
+  private static List<ObjectId> listIds(boolean hasPrefix, int count) {
+    return IntStream.iterate(0, index -> index + 1)
+        .mapToObj(NoteFleet::getId)
+        .filter(
+            id -> HistoryKeys.getHeadKey(ObjectKey.of(id)).startsWith(FAILING_PREFIX) == hasPrefix)
+        .limit(count)
+        .toList();
   }
 
   @Test

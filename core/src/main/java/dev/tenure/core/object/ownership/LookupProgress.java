@@ -34,7 +34,7 @@ record LookupProgress(Scheduler scheduler, BucketClient bucket, ActivationQueue 
         .anyMatch(
             progress ->
                 isInLongOutage(progress)
-                    || (progress.isErrorOutage()
+                    || (progress.isErrorOutage(scheduler.getMonotonicNanos())
                         && getSilenceNanos(progress) >= ERROR_SILENCE_NANOS));
   }
 
