@@ -12,6 +12,6 @@ Failing the reload of a hibernating object in the same way was tried and undone:
 After the same tries a reload now releases only its memory, asks for the blob's size until that succeeds, and starts again. It then repeats its reads, and waits for memory like any load.
 With real processes and a 403 for the history, another object got `overloaded` before and 200 afterwards, and the waiting write was confirmed on its socket. `BlockedReloadTest` fails without that.
 
-The preparation of a move and reads of earlier states were not changed.
+Reads of earlier states [do the same](restores-held-memory-through-an-outage.md). The preparation of a move was not changed.
 
 `BlockedActivationTest.activatesAnObjectWhileTheHistoryOfAnotherIsUnreadable` fails without the fix.

@@ -76,6 +76,30 @@ class RestoreAvailabilityTest {
     assertThat(budget.getUsedBytes(MemoryPurpose.HISTORY)).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"ERROR, 40, a=1", "ERROR, 120, a=2", "HANG, 300, a=2"})
+  void holdsNoMemoryForAReadThatAnOutageInterrupts(
+      BucketFaults.Outage outage, int outageSeconds, String expectedState) {
+    var point = new HistoryPoint.AtPosition(objects.post(FIRST, "fill b 2000000").position());
+    objects.post(FIRST, "remove b;put a 2");
+    // The object leaves memory, so its history is only in the bucket.
+    objects.runFor(Duration.ofMinutes(2));
+    SimulatedNode owner = objects.findOwner(FIRST);
+    MemoryBudget budget = owner.getCore().getContext().memory().getBudget();
+    owner.submitCommand(FIRST, new ObjectCommand.Restore(point), _ -> {});
+    objects.waitUntil(
+        "the restore has reserved memory", () -> budget.getUsedBytes(MemoryPurpose.HISTORY) > 0);
+
+    setOutage(outage);
+    objects.runFor(Duration.ofSeconds(outageSeconds));
+
+    assertThat(budget.getUsedBytes(MemoryPurpose.HISTORY)).isZero();
+    setOutage(BucketFaults.Outage.NONE);
+    objects.runFor(Duration.ofSeconds(30));
+    assertThat(objects.post(FIRST, "remove b;get").body()).isEqualTo(expectedState);
+    assertThat(budget.getUsedBytes(MemoryPurpose.HISTORY)).isZero();
+  }
+
   private void setOutage(BucketFaults.Outage outage) {
     objects.fleet.getNodes().forEach(node -> node.getBucketFaults().outage = outage);
   }

@@ -343,7 +343,7 @@ public final class LoadMemory {
               }
               return !isClosed && exceededBytes == 0;
             },
-            failsOnUnreadableBlobs || waitsForUnreadableBlobs ? host::probeBucket : null,
+            failsOnUnreadableBlobs || waitsForUnreadableBlobs ? this::probeBucket : null,
             key -> unreadableKey = key);
     builder.buildState(
         store.withLoadLimit(limit),
@@ -354,6 +354,15 @@ public final class LoadMemory {
                   : 0);
           callback.accept(result);
         });
+  }
+
+  /** Only an object's own state keeps its memory through an outage of the whole bucket. */
+  private void probeBucket(Runnable retry) {
+    if (purpose == MemoryPurpose.LOAD) {
+      host.probeBucket(retry);
+    } else {
+      retry.run();
+    }
   }
 
   private static long getMaxBufferBytes(MemoryBudget budget) {

@@ -93,6 +93,7 @@ record OwnerHistoryReader(
     }
     var memory =
         new LoadMemory(ownership.getHost(), getObjectId(), checkpointer.getHistoryPurpose());
+    memory.releaseWhileBlobsAreUnreadable();
     this.<ObjectState>read(
         (history, next) -> memory.buildStateAt(history, point, next),
         HistoryResult.chain(
