@@ -79,10 +79,7 @@ public class InheritanceTest extends DamageFixture {
 
   @Test
   void inheritsFromAllLogsOfAZoneWhileItsClientsReturn() {
-    for (int index = 0; index < 3; index++) {
-      objects.fleet.addNode("zone-" + index);
-    }
-    objects.runFor(Duration.ofMinutes(1));
+    addNodeToEachZone();
     String zone = objects.findOwner(FIRST).getZone();
     List<SimulatedNode> lost =
         objects.fleet.getNodes().stream().filter(node -> node.getZone().equals(zone)).toList();
@@ -312,11 +309,34 @@ public class InheritanceTest extends DamageFixture {
     checkAlarmsBesideStuckHeir(true);
   }
 
-  private void checkAlarmsBesideStuckHeir(boolean includesItsShare) {
+  @Test
+  void servesNoEarlierStateWhileTheLogOfAnHeirWaitsForDisks() {
+    addNodeToEachZone();
+    setHeadsWritable(false);
+    objects.findOwner(FIRST).kill();
+    assertThat(objects.post(FIRST, "append a 2;get").body()).isEqualTo("a=12");
+    SimulatedNode heir = objects.findOwner(FIRST);
+    List<SimulatedNode> killed = new ArrayList<>(objects.fleet.getFollowers(heir));
+    killed.add(heir);
+    killed.forEach(SimulatedNode::kill);
+    setHeadsWritable(true);
+    objects.runFor(Duration.ofMinutes(2));
+
+    assertThat(objects.get(FIRST, "get").body()).isNotEqualTo("a=1");
+    killed.forEach(SimulatedNode::start);
+    objects.runFor(Duration.ofMinutes(1));
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=12");
+  }
+
+  private void addNodeToEachZone() {
     for (int index = 0; index < 3; index++) {
       objects.fleet.addNode("zone-" + index);
     }
     objects.runFor(Duration.ofMinutes(1));
+  }
+
+  private void checkAlarmsBesideStuckHeir(boolean includesItsShare) {
+    addNodeToEachZone();
     SimulatedNode owner = objects.findOwner(FIRST);
     IncarnationId log = owner.getLogStatus().incarnation();
     List<ObjectId> ids =
