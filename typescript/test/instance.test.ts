@@ -6,14 +6,20 @@ import { setImmediate } from 'node:timers/promises';
 import { inspect } from 'node:util';
 import { brotliDecompressSync, gunzipSync } from 'node:zlib';
 import { expect, test, vi } from 'vitest';
-import { getCurrentSection, runOutsideObject } from '../src/worker/input-gate.js';
+import { expectFailure } from '../../tools/testing/src/main/typescript/expect-failure.js';
+import {
+  getCurrentContext,
+  getCurrentSection,
+  runGatedIo,
+  runOutsideObject,
+} from '../src/worker/input-gate.js';
 import { Channel, FrameBlob } from '../src/worker/channel.js';
 import { callAsPromise } from '../src/worker/conversions.js';
 import { deleteObject, getConnections } from '../src/worker/modules/tenure-objects.js';
 import { Instance, type ObjectClass } from '../src/worker/objects/instance.js';
 import type { DurableObjectState } from '../src/worker/objects/object-state.js';
 import type { ActivateMessage, WireSocket } from '../src/worker/protocol.js';
-import { Section } from '../src/worker/section.js';
+import { type Context, Section } from '../src/worker/section.js';
 import { runWhenAdmitted } from '../src/worker/web/promise.js';
 
 vi.mock('node:timers', { spy: true });
@@ -209,6 +215,76 @@ test('holds woken code beyond the grace period while a transaction that has read
   }, {});
 
   await expect.poll(() => steps, { timeout: 20_000 }).toEqual(['transaction ends', 'woken']);
+});
+
+/** Runs `start` during a transaction that has written, and returns the order of its result and the end. */
+async function runDuringTransaction(
+  isSameEvent: boolean,
+  start: (gate: Instance['gate'], recordStep: () => void) => void,
+): Promise<string[]> {
+  const { gate, store } = activateInstance(Object, {}).instance;
+  const origin = {};
+  const steps: string[] = [];
+  gate.enqueueEvent(() => {
+    const other = { section: getCurrentSection() as Section, origin: isSameEvent ? origin : {} };
+    void gate.runExclusively('transaction', async () => {
+      store.put('count', Uint8Array.of(1));
+      await new Promise<void>((resolve) => {
+        const run = () => {
+          start(gate, () => steps.push('other work'));
+          runOutsideObject(() => timers.setTimeout(resolve, 100));
+        };
+        const enqueueWork = () => gate.enqueueReaction(run, other);
+        // A reaction is woken if it is enqueued in a task, and otherwise earlier work.
+        if (isSameEvent) {
+          timers.setTimeout(enqueueWork, 1);
+        } else {
+          enqueueWork();
+        }
+      });
+      steps.push('transaction ends');
+    });
+  }, origin);
+  await expect.poll(() => steps, { timeout: 20_000 }).toHaveLength(2);
+  return steps;
+}
+
+const startSection = (gate: Instance['gate'], run: () => void) =>
+  void gate.runExclusively('transaction', run);
+
+test.each([
+  ['earlier work', true],
+  ['woken code', false],
+])('starts no section of %s inside a transaction', async (_name, isSameEvent) => {
+  const steps = await runDuringTransaction(isSameEvent, startSection);
+
+  expect(steps).toEqual(['transaction ends', 'other work']);
+});
+
+test('continues no timer of earlier work inside a transaction', async () => {
+  const steps = await runDuringTransaction(true, (_gate, recordStep) => {
+    const context = getCurrentContext() as Context;
+    context.section.gate.enqueueTask(recordStep, context);
+  });
+
+  expect(steps).toEqual(['transaction ends', 'other work']);
+});
+
+test("sends no call of woken code that could reveal a transaction's writes", async () => {
+  const steps = await runDuringTransaction(
+    false,
+    (_gate, recordStep) => void runGatedIo(() => callAsPromise(recordStep)),
+  );
+
+  expect(steps).toEqual(['transaction ends', 'other work']);
+});
+
+test('lets a transaction await a section of the code that it has woken', async () => {
+  const steps = await runDuringTransaction(false, startSection);
+
+  await expectFailure('the first step', () =>
+    expect(steps[0], 'the first step').toBe('other work'),
+  );
 });
 
 test('lets no earlier work write during a transaction after a computation', async () => {

@@ -628,7 +628,6 @@ describe.each(['transaction', 'block'])("a %s can await another event's job", (k
     ['compression', 'await'],
     ['zlib', 'await'],
     ['timer', 'await'],
-    ['transaction', 'await'],
     ['storage', 'poll'],
     ['zlib', 'timeout'],
   ])('that uses %s, by %s', async (jobName, method) => {

@@ -76,7 +76,7 @@ export function runGatedIo<Value>(
     };
     if (gate.isInForeignTransaction(context)) {
       // The request could reveal that transaction's writes.
-      gate.enqueueTask(() => runOutsideObject(startIo), context);
+      gate.enqueueTask(() => runOutsideObject(startIo), { ...context, joinedSection: undefined });
     } else {
       runOutsideObject(startIo);
     }
@@ -128,10 +128,13 @@ export class InputGate {
     this.#addTask('tasks', { context, run });
   }
 
-  /** The innermost section may come to await any work that foreign code starts while it is open. */
+  /** The innermost section may come to await work that another event starts while it is open. */
   addJoinedSection(context: Context): Context {
     const joinedSection = this.#innermost;
-    const isForeign = joinedSection !== this.#root && !joinedSection.contains(context.section);
+    const isForeign =
+      joinedSection !== this.#root &&
+      joinedSection.origin !== context.origin &&
+      !joinedSection.contains(context.section);
     return isForeign && this.#running ? { ...context, joinedSection } : context;
   }
 
@@ -266,7 +269,8 @@ export class InputGate {
         const ownContext = (this.#running = { section, origin });
         void scope.runInAsyncScope(() => currentContext.run(ownContext, runCallback, section));
       };
-      this.#addTask('priorityTasks', { context, run });
+      // Inside a foreign section, this one could write between that one's read and its write.
+      this.#addTask('priorityTasks', { context: { section: context.section, origin }, run });
     });
   }
 

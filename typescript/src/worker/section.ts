@@ -63,7 +63,7 @@ export interface Context {
   readonly section: Section;
   readonly origin: Origin;
   /** The open section, other than its own, during which the code has started this work. */
-  readonly joinedSection?: Section;
+  readonly joinedSection?: Section | undefined;
 }
 
 export interface Task {

@@ -228,7 +228,6 @@ export const requests: Record<string, Command | undefined> = {
     const jobs: typeof SOURCES = {
       ...SOURCES,
       timer: () => scheduler.wait(1),
-      transaction: () => storage.transaction(() => storage.put('nested', true)),
     };
     await new Promise<void>((resolve) => waiters.push(resolve));
     await jobs[jobName]?.();
