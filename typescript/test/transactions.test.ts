@@ -617,9 +617,12 @@ describe('woken code', () => {
   );
 
   test.each(['transaction', 'block'])('loses no update of a %s that outlasts it', async (kind) => {
-    const entries = await incrementTwice(kind, 'untilWritten');
+    const { answer } = await startPoll('ada', 'pollAndIncrement');
+    const outcomes = await Promise.all([request(`wakeAndIncrement/${kind},untilWritten`), answer]);
+    const successCount = outcomes.filter((outcome) => outcome === null).length;
+    const { count = 0 } = (await request('list')) as { count?: number };
 
-    await expectFailure('the count', () => expect(entries, 'the count').toEqual({ count: 2 }));
+    await expectFailure('the count', () => expect(count, 'the count').toBe(successCount));
   });
 });
 

@@ -57,6 +57,11 @@ test('repeats no write that another tab has sent from a string', () =>
     await runFaults(2037, [LIBRARY_CODE], true);
   }));
 
+test('sends no edit ahead of one that another tab has resumed', () =>
+  expectFailure('wrong order', async () => {
+    await runFaults(101, [LIBRARY_CODE], true);
+  }));
+
 test('repeats the history of a seed', async () => {
   expect(await runFaults(1)).toEqual(await runFaults(1));
 });

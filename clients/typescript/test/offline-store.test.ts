@@ -2272,3 +2272,60 @@ test.each([true, false])(
     expect(client.listHeldWrites()).toEqual([]);
   },
 );
+
+test('keeps the order of two strings if the store has only the second', async () => {
+  browser.network.setOnline(false);
+  const resume: string[] = [];
+  for (const [payload, fault] of [
+    [`a/old=${'x'.repeat(1_100_000)}`, 'quota'],
+    ['a/new=1', 'none'],
+  ] as const) {
+    const tab = await browser.openTab();
+    browser.storage.fault = fault;
+    await sendAndFlush(tab, payload);
+    resume.push(tab.client.suspend());
+    tab.crash();
+    browser.storage.fault = 'none';
+  }
+  browser.network.setOnline(true);
+
+  const { client } = await browser.openTab({}, resume);
+  await browser.waitFor(client.send('a/last=1'));
+
+  const keys = listAppliedPayloads().map((payload) => payload.split('=')[0]);
+  await expectFailure('the order', () =>
+    expect(keys, 'the order').toEqual(['a/old', 'a/new', 'a/last']),
+  );
+});
+
+test('forgets the held writes of a string that one of two tabs has decided', async () => {
+  // The writes of another principal's string are held.
+  const { TenureClient } = browser.openPage().library;
+  const author = new TenureClient({ ...CLIENT_OPTIONS, token: 'other', principal: 'other' });
+  void Promise.allSettled(['a/0=1', 'a/1=1', 'a/2=1'].map((payload) => author.send(payload)));
+  const resume = [author.suspend()];
+  const [second, first] = [await browser.openTab({}, resume), await browser.openTab({}, resume)];
+  await browser.waitUntil(() =>
+    [first, second].every(({ client }) => client.listHeldWrites().length === 3),
+  );
+  first.client.discardHeldWrites(first.client.listHeldWrites().slice(0, 1));
+  await browser.waitFor(first.store.flush());
+  first.dispatchEvent('pagehide');
+  const remaining = [first.client.suspend()];
+  first.crash();
+  const reloaded = await browser.openTab({}, remaining);
+  await browser.waitFor(reloaded.store.flush());
+  await browser.waitFor(second.store.flush());
+  second.dispatchEvent('pagehide');
+  await browser.sleep(100);
+  second.crash();
+
+  const { client, store } = reloaded;
+  await browser.waitFor(Promise.all(client.resendHeldWrites(client.listHeldWrites())));
+  expect(await browser.waitFor(store.flush())).toBe(true);
+  await browser.sleep(5000);
+
+  await expectFailure('the held writes', () =>
+    expect(describeHeldWrites(client), 'the held writes').toEqual([]),
+  );
+});
