@@ -7,3 +7,4 @@
 - **A wrong guess.** The deletions of segments were the suspect, but they already had their own queue: in 40 simulated minutes they changed neither the log's size nor the rate of checkpoints.
 - **Cost.** After the fault, each shard deletes its backlog with 8 requests at a time. An entry that stays in the bucket still counts toward the 16,384 at which [a scan ends](refused-wake-ups.md).
 - **Tests.** `WakeUpStarvationTest.firesAnAlarmWhileTheBucketRefusesDeletions` and `RequestLimiterTest.letsBackgroundWritesPassFailingDeletions`.
+- **Still open.** An independent test with 900 released objects had alarms up to 40 s late if deletions hang, and 34 s with 503, against 49 s before. By reading, each first failure counts as throttling, and shrinks the window that the wake-ups' reads share. No test shows it yet.

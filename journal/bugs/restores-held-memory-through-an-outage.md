@@ -8,3 +8,4 @@
 - **Outages of reads.** An independent test showed that a restore that was reading when an outage or a 403 began kept 70 MiB until its end. A read of an earlier state now releases its memory
   after 16 failed tries of a blob, and starts again when that blob can be read. It then waits for memory again, and may be refused. A read of records still keeps its reservation.
 - **Tests.** `holdsNoEarlierStateThroughAnOutageOfWrites` and `holdsNoMemoryForAReadThatAnOutageInterrupts` of `RestoreAvailabilityTest`.
+- **Still open.** If the bucket hangs, an independent test saw the reservation end about 15 s before the 74 MB that it stood for. The node shed load, and did not end. No test shows it yet.

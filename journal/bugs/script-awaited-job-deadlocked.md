@@ -19,3 +19,9 @@
 - **Cost.** A section that awaits a job with its own transaction deadlocks again, as in 0.3.0, and so does a transaction that awaits a job's call. A reset reports a failure, and a lost update does not.
   That case of "can await another event's job" is now the expected failure "lets a transaction await a section of the code that it has woken".
 - **Tests.** `instance.test.ts`: "starts no section of", "continues no timer of earlier work" and "sends no call of woken code".
+
+## Both fixes are undone, and the deadlock is open
+
+A third test lost an update again, in 16 of 16 rounds: earlier work of the section's own event woke a consumer, whose job then counted as joined, and that work resumed without the check of earlier work.
+Admitting more work had thus caused silent losses twice, in programs that were right before, whereas the deadlock reports a failure. The gate is as it was before 34cf424a, with its reset at a conflicting write.
+The tests of the second fix stay, and the expected failure above shows the deadlock. A section also cannot await a consumer that its own request has started.

@@ -27,9 +27,9 @@
 
 A third independent test showed that its holds deadlocked correct programs, and that any reaction of the section, even that of `waitUntil`, cleared the conflict.
 The gate cannot tell which promise a section awaits, so it cannot tell a conflict from an awaited write. The reset and the hold of a block are removed, and the hold of a transaction ends after 1 s.
-See script-awaited-job-deadlocked.md.
+That change lost other updates, and [was undone](script-awaited-job-deadlocked.md).
 
-**Still open**, as in 0.3.0 and on workerd: woken code can write between the read and the write of a block, or of a transaction that outlasts the hold. `transactions.test.ts` expects that failure: "that outlasts it".
+**Still open**, as in 0.3.0 and on workerd: the update is lost if the woken code also causes a reaction of the section. `transactions.test.ts` expects that failure: "if it also resumes unrelated work".
 
 | Rejected, by reading | Why |
 |---|---|

@@ -12,3 +12,4 @@
 - **Rejected.** A larger margin only moves the case. An assured share for small states would not help a node that many small objects have filled.
 - **Cost.** A node can exceed its budget by a further 128th. Deletions do not refill the overdraft, so a lasting excess still refuses growth in the end.
 - **Tests.** The two tests of `MemoryShortageTest` that end in `WhileOtherMemoryExceedsTheShareOfStates`, and `returnsTheOverdraftOfASmallObjectThatLeavesMemory`.
+- **Still open.** In an independent test, 56 objects wrote 50 KB each and left memory, and then no object of 1 KB loaded: only loads return their overdraft. No test shows it yet.

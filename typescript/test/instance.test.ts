@@ -198,7 +198,7 @@ test('runs woken code that a transaction with a timer awaits', async () => {
   await expect.poll(() => result).toBe('done');
 });
 
-test('holds woken code beyond the grace period while a transaction that has read awaits its timer', async () => {
+test('holds woken code for as long as a transaction that has read awaits its timer', async () => {
   const { gate, store } = activateInstance(Object, {}).instance;
   const steps: string[] = [];
 

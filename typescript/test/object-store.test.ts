@@ -4,7 +4,7 @@ import { ObjectStore } from '../src/worker/storage/object-store.js';
 import { SortedEntries } from '../src/worker/storage/sorted-entries.js';
 import { NodeCopy } from './node-copy.js';
 
-const owner = { prepareAccess: vi.fn(), abort: vi.fn() };
+const owner = { prepareAccess: vi.fn(), recordWrite: vi.fn(), abort: vi.fn() };
 
 test.each(['set', 'delete'] as const)(
   'an interrupted %s of a key prevents the commit',

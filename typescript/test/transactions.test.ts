@@ -601,46 +601,30 @@ describe('a plain socket', () => {
   });
 });
 
-describe('woken code', () => {
-  async function incrementTwice(kind: string, pauseName: string): Promise<unknown> {
+describe.each(['transaction', 'block'])('woken code in a %s that has read', (kind) => {
+  async function incrementTwice(pauseName: string): Promise<unknown[]> {
     const { answer } = await startPoll('ada', 'pollAndIncrement');
-    const outcomes = await Promise.all([request(`wakeAndIncrement/${kind},${pauseName}`), answer]);
-    expect(outcomes).toEqual([null, null]);
-    return request('list');
+    return Promise.all([request(`wakeAndIncrement/${kind},${pauseName}`), answer]);
   }
 
-  test.each(['timer', 'nested', 'immediate', 'poll'])(
-    'loses no update of a transaction that has read: %s',
-    async (pauseName) => {
-      expect(await incrementTwice('transaction', pauseName)).toEqual({ count: 2 });
-    },
-  );
+  test.each(['timer', 'nested', 'immediate', 'poll'])('loses no update: %s', async (pauseName) => {
+    expect(await incrementTwice(pauseName)).toEqual([null, null]);
 
-  test.each(['transaction', 'block'])('loses no update of a %s that outlasts it', async (kind) => {
-    const { answer } = await startPoll('ada', 'pollAndIncrement');
-    const outcomes = await Promise.all([request(`wakeAndIncrement/${kind},untilWritten`), answer]);
+    expect(await request('list')).toEqual({ count: 2 });
+  });
+
+  test('loses no update if it also resumes unrelated work of that callback', async () => {
+    const outcomes = await incrementTwice('withReaction');
     const successCount = outcomes.filter((outcome) => outcome === null).length;
     const { count = 0 } = (await request('list')) as { count?: number };
 
     await expectFailure('the count', () => expect(count, 'the count').toBe(successCount));
   });
-});
 
-describe.each(['transaction', 'block'])("a %s can await another event's job", (kind) => {
-  test.each([
-    ['compression', 'await'],
-    ['zlib', 'await'],
-    ['timer', 'await'],
-    ['storage', 'poll'],
-    ['zlib', 'timeout'],
-  ])('that uses %s, by %s', async (jobName, method) => {
-    const { answer } = await startPoll('ada', `consumeJob/${jobName}`);
+  test('fails the write that follows its own during long I/O of Node.js', async () => {
+    const [outcome] = await incrementTwice('untracked');
 
-    expect(await Promise.all([request(`awaitJob/${kind},${method}`), answer])).toEqual([
-      null,
-      null,
-    ]);
-
-    expect(await request('list')).toMatchObject({ job: true, count: 1 });
+    expect(outcome).toMatchObject({ code: 'handler_failed' });
+    expect(await request('list')).toEqual(kind === 'block' ? { count: 1 } : {});
   });
 });

@@ -6,8 +6,6 @@ import { reportUncaught } from './uncaught.js';
 const SECTION_TIMEOUT_MILLIS = 30_000;
 /** How long a section holds back code that it may be awaiting. */
 const GRACE_MILLIS = 250;
-/** The same, if it has used storage and has a timer or I/O, which may be a poll or a timeout. */
-const MAX_HOLD_MILLIS = 1000;
 /** The most tasks of one object in an iteration of the event loop. */
 const MAX_SCHEDULED_COUNT = 256;
 
@@ -36,12 +34,11 @@ const emptyScope = new AsyncResource('InputGate');
 
 /** Returns undefined in the entry handler and at the top level of a module. */
 export function getCurrentContext(): Context | undefined {
-  const context = currentContext.getStore();
-  return context?.section.gate.addJoinedSection(context);
+  return currentContext.getStore();
 }
 
 export function getCurrentSection(): Section | undefined {
-  return currentContext.getStore()?.section;
+  return getCurrentContext()?.section;
 }
 
 export function runInContext(context: Context, action: () => void): void {
@@ -76,7 +73,7 @@ export function runGatedIo<Value>(
     };
     if (gate.isInForeignTransaction(context)) {
       // The request could reveal that transaction's writes.
-      gate.enqueueTask(() => runOutsideObject(startIo), { ...context, joinedSection: undefined });
+      gate.enqueueTask(() => runOutsideObject(startIo), context);
     } else {
       runOutsideObject(startIo);
     }
@@ -128,26 +125,29 @@ export class InputGate {
     this.#addTask('tasks', { context, run });
   }
 
-  /** The innermost section may come to await work that another event starts while it is open. */
-  addJoinedSection(context: Context): Context {
-    const joinedSection = this.#innermost;
-    const isForeign =
-      joinedSection !== this.#root &&
-      joinedSection.origin !== context.origin &&
-      !joinedSection.contains(context.section);
-    return isForeign && this.#running ? { ...context, joinedSection } : context;
-  }
-
   /** Whether a promise's reaction may run now, as a part of the running task. */
   admitsReaction({ section, origin }: Context): boolean {
     const running = this.#running;
     if (this.#isClosed || running === undefined) {
       return this.#isClosed;
     }
-    if (this.#innermost !== this.#root) {
-      // What a transaction wakes waits for its end, unless foreign code has had to join it anyway.
-      const transaction = this.#innermost.findTransaction();
-      return !transaction?.contains(running.section) || transaction.contains(section);
+    const innermost = this.#innermost;
+    if (innermost !== this.#root) {
+      for (
+        let open = innermost;
+        open.parent && !open.contains(running.section);
+        open = open.parent
+      ) {
+        // A section that foreign code resumes has awaited it, and so expects its writes.
+        open.hasConflict &&= !open.contains(section);
+      }
+      // What a section wakes waits for its end, unless foreign code has had to join it anyway.
+      const isWokenBy = (waker: Section | undefined) =>
+        waker?.contains(running.section) === true && !waker.contains(section);
+      return (
+        !isWokenBy(innermost.findTransaction()) &&
+        (origin === innermost.origin || !isWokenBy(innermost))
+      );
     }
     // A commit is recorded under one principal.
     const { principalName } = origin;
@@ -190,6 +190,22 @@ export class InputGate {
       }
     }
     this.recordForeignAccess();
+  }
+
+  /** Aborts the owner if the running code's write may overwrite one that it has not seen. */
+  recordWrite(): void {
+    for (let open = this.#innermost; open.parent; open = open.parent) {
+      if (!open.contains(getCurrentSection())) {
+        open.hasConflict ||= open.hasOwnAccess && !open.contains(this.#running?.section);
+      } else if (open.hasConflict) {
+        const error = new Error(
+          'code that transaction() or blockConcurrencyWhile() had woken has written while that ' +
+            'awaited other I/O; wake such code after its end',
+        );
+        this.owner.abort(error);
+        throw error;
+      }
+    }
   }
 
   /** Marks the open sections that the running code is not a part of. */
@@ -264,13 +280,11 @@ export class InputGate {
         clearTimeout(timer);
       };
       const run = () => {
-        this.recordForeignAccess();
         const section = (this.#innermost = new Section(this, kind, this.#innermost, origin));
         const ownContext = (this.#running = { section, origin });
         void scope.runInAsyncScope(() => currentContext.run(ownContext, runCallback, section));
       };
-      // Inside a foreign section, this one could write between that one's read and its write.
-      this.#addTask('priorityTasks', { context: { section: context.section, origin }, run });
+      this.#addTask('priorityTasks', { context, run });
     });
   }
 
@@ -375,46 +389,34 @@ export class InputGate {
   }
 
   /**
-   * A section may be awaiting code that it has woken, work that such code has started, or earlier work
-   * of its own event. Such code would join it, so it first gets a grace period to end by itself.
+   * A section may be awaiting code that it has woken, or earlier work of its own event. Such code
+   * would join it, so it first gets a grace period to end by itself: a section that has used storage,
+   * and before woken code also a transaction with a timer or I/O.
    */
   #findAwaitedTask(): [queue: Task[], index: number] | undefined {
     const section = this.#innermost;
     if (this.#handlerSection) {
       return undefined;
     }
-    const hasIo = section.pendingIoCount > 0;
-    const awaitsIo = hasIo && section.findTransaction() !== undefined;
+    const awaitsIo = section.pendingIoCount > 0 && section.findTransaction() !== undefined;
     for (let child = section, open = child.parent; open; child = open, open = open.parent) {
-      const { hasOwnAccess } = child;
-      const isRunnable = (task: Task, isWoken: boolean) => {
-        const hasJoined = child.contains(task.context.joinedSection?.findOpenAncestor());
-        if (!task.isContinuation) {
-          return hasJoined && !hasIo && this.#checkGracePeriod(section);
-        } else if (!isWoken && this.#isEarlierWork(task)) {
-          const isHeld = awaitsIo || (hasIo && section.hasOwnAccess);
-          return !isHeld && (!section.hasOwnAccess || this.#checkGracePeriod(section));
-        }
-        return (
-          (isWoken || hasJoined) &&
-          (!(awaitsIo || hasOwnAccess) || this.#checkGracePeriod(section)) &&
-          (!(hasIo && hasOwnAccess) || section.isHoldExpired)
-        );
-      };
       for (const queue of [open.priorityTasks, open.tasks]) {
         const isWoken = queue === open.priorityTasks;
-        const index = queue.findIndex((task) => isRunnable(task, isWoken));
-        if (index >= 0) {
+        const index = queue.findIndex(
+          ({ isContinuation, context }) =>
+            isContinuation && (isWoken || context.origin === section.origin),
+        );
+        const needsGrace = isWoken ? awaitsIo || child.hasOwnAccess : section.hasOwnAccess;
+        // Woken code would otherwise write between a section's read and its write.
+        const isHeld = isWoken
+          ? section.pendingIoCount > 0 && child.hasOwnAccess
+          : awaitsIo || (section.pendingIoCount > 0 && section.hasOwnAccess);
+        if (index >= 0 && !isHeld && (!needsGrace || this.#checkGracePeriod(section))) {
           return [queue, index];
         }
       }
     }
     return undefined;
-  }
-
-  /** For a task outside the innermost section that has not been woken. */
-  #isEarlierWork({ isContinuation, context }: Task): boolean {
-    return isContinuation === true && context.origin === this.#innermost.origin;
   }
 
   /** Starts the grace period if it has not started, and returns whether it is over. */
@@ -425,14 +427,7 @@ export class InputGate {
         section.gracePeriod = 'over';
         this.#scheduleTasks();
       };
-      const endHold = () => {
-        section.isHoldExpired = true;
-        this.#scheduleTasks();
-      };
-      runOutsideObject(() => {
-        setTimeout(endGracePeriod, GRACE_MILLIS);
-        setTimeout(endHold, MAX_HOLD_MILLIS);
-      });
+      runOutsideObject(() => setTimeout(endGracePeriod, GRACE_MILLIS));
     }
     return section.gracePeriod === 'over';
   }
@@ -460,9 +455,7 @@ export class InputGate {
       return;
     }
     const isEarlierWork =
-      this.#isEarlierWork(task) &&
-      queue !== this.#innermost.tasks &&
-      queue === task.context.section.findOpenAncestor().tasks;
+      queue !== this.#innermost.tasks && queue === task.context.section.findOpenAncestor().tasks;
     if (queue !== this.#completedComputations) {
       this.#enteredSection = isEarlierWork ? this.#innermost : undefined;
     }

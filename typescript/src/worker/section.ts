@@ -13,10 +13,10 @@ export class Section {
   hasForeignAccess = false;
   /** Whether its own code has used storage or output. */
   hasOwnAccess = false;
+  /** Whether a foreign task has written after its own access, and has not resumed it since. */
+  hasConflict = false;
   /** Starts when code that it may be awaiting is held back. */
   gracePeriod: 'none' | 'running' | 'over' = 'none';
-  /** Whether its timers and I/O no longer hold such code back. */
-  isHoldExpired = false;
   /** For a handler: whether it has returned or thrown, so that its other work is background work. */
   isSettled = false;
   /** The timers and I/O of the runtime that its own code waits for. */
@@ -62,8 +62,6 @@ export class Section {
 export interface Context {
   readonly section: Section;
   readonly origin: Origin;
-  /** The open section, other than its own, during which the code has started this work. */
-  readonly joinedSection?: Section | undefined;
 }
 
 export interface Task {

@@ -77,6 +77,7 @@ export class Committer implements GateOwner, Suspect {
     this.store = new ObjectStore(
       {
         prepareAccess: () => this.#prepareAccess(),
+        recordWrite: () => this.gate.recordWrite(),
         abort: (error) => this.failTransaction(error),
       },
       entries,

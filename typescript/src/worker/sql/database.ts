@@ -26,6 +26,8 @@ export class TransactionLostError extends Error {}
 export class Database {
   /** A statement that would extend the file beyond this fails. */
   maxPageCount = Infinity;
+  /** The statements that have run and can write. */
+  writeStatementCount = 0;
   readonly #file: PageFile;
   #connection: Connection | undefined;
   /** The caller's savepoint depth for SQLite's transaction and for each of its savepoints. */
@@ -242,7 +244,10 @@ export class Database {
         connection.cacheStatement(text, statement);
       }
       const ownBindings = remainder === '' ? bindings : [];
-      this.#hasImplicitTransaction ||= statement.isWriter;
+      if (statement.isWriter) {
+        this.#hasImplicitTransaction = true;
+        this.writeStatementCount++;
+      }
       result = this.#trackWrites(connection, depth, () =>
         isCached ? statement.execute(ownBindings) : statement.executeAndFinalize(ownBindings),
       );

@@ -34,6 +34,8 @@ export const AUTO_RESPONSE_KEY = '\0autoResponse';
 export interface StoreOwner {
   /** Runs before each read and write, and throws if the running code may not use the store. */
   prepareAccess(): void;
+  /** Throws, and ends the instance, if the running code may not write. */
+  recordWrite(): void;
   abort(error: unknown): void;
 }
 
@@ -241,7 +243,12 @@ export class ObjectStore {
         (this.#maxMemoryBytes - this.#entryMemoryBytes) / MEMORY_STEP_BYTES,
       );
       database.maxPageCount = (stepCount * MEMORY_STEP_BYTES) / PAGE_MEMORY_BYTES;
-      return database.execute(sql, bindings, this.#savepoints.length, hasOtherWrites);
+      const { writeStatementCount } = database;
+      const result = database.execute(sql, bindings, this.#savepoints.length, hasOtherWrites);
+      if (database.writeStatementCount > writeStatementCount) {
+        this.#owner.recordWrite();
+      }
+      return result;
     } catch (error) {
       if (error instanceof TransactionLostError) {
         this.#owner.abort(error);
@@ -264,6 +271,7 @@ export class ObjectStore {
   addWrite(operation: Operation, payloadBytes: number): void {
     checkStackSpace('usual');
     this.#owner.prepareAccess();
+    this.#owner.recordWrite();
     const byteCount = this.#byteCount + payloadBytes + OPERATION_OVERHEAD_BYTES;
     if (byteCount > MAX_TRANSACTION_BYTES) {
       throw new RangeError(

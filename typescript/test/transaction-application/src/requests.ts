@@ -207,10 +207,16 @@ export const requests: Record<string, Command | undefined> = {
       timer: () => scheduler.wait(400),
       nested: () => storage.transaction(() => scheduler.wait(400)),
       immediate: () => timers.setImmediate(),
-      async untilWritten() {
+      async untracked() {
         waiters.push(() => undefined);
         while (waiters.length > 0) {
-          await scheduler.wait(10);
+          await timers.setTimeout(10);
+        }
+      },
+      async withReaction() {
+        ctx.waitUntil(new Promise<void>((wake) => waiters.push(wake)));
+        while (waiters.length > 0) {
+          await timers.setTimeout(10);
         }
       },
       poll: () => new Promise<void>((wake) => waiters.push(wake)),
@@ -222,34 +228,6 @@ export const requests: Record<string, Command | undefined> = {
       await storage.put('count', count + (pauseName === 'poll' ? 2 : 1));
     };
     return kind === 'block' ? ctx.blockConcurrencyWhile(increment) : storage.transaction(increment);
-  },
-  /** Runs the next job of `awaitJob`, whose name is the argument, as a queue's consumer does. */
-  async consumeJob({ ctx: { storage }, waiters }, jobName) {
-    const jobs: typeof SOURCES = {
-      ...SOURCES,
-      timer: () => scheduler.wait(1),
-    };
-    await new Promise<void>((resolve) => waiters.push(resolve));
-    await jobs[jobName]?.();
-    await storage.put('job', true);
-    waiters.splice(0).forEach((wake) => wake());
-  },
-  /** The argument is `KIND,METHOD`. */
-  awaitJob({ ctx, waiters }, argument) {
-    const [kind, method] = argument.split(',');
-    const runJob = async () => {
-      await ctx.storage.get('count');
-      waiters.splice(0).forEach((wake) => wake());
-      const completion = new Promise<void>((resolve) => waiters.push(resolve));
-      while (method === 'poll' && waiters.length > 0) {
-        await scheduler.wait(10);
-      }
-      await (method === 'timeout'
-        ? Promise.race([completion, scheduler.wait(60_000)])
-        : completion);
-      await ctx.storage.put('count', 1);
-    };
-    return kind === 'block' ? ctx.blockConcurrencyWhile(runJob) : ctx.storage.transaction(runJob);
   },
   async incrementWithDigest({ ctx: { storage } }) {
     const count = (await storage.get<number>('count')) ?? 0;
