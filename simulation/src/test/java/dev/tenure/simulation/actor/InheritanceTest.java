@@ -116,7 +116,6 @@ public class InheritanceTest extends DamageFixture {
     assertThat(objects.readHead(lateId).epoch()).isEqualTo(answers.getFirst().position().epoch());
   }
 
-  /** Writes to {@code candidateCount} objects, and returns those that {@code owner} runs. */
   @Test
   void finishesWhileRequestsKeepArrivingOnASlowBucket() {
     SimulatedNode owner = objects.findOwner(FIRST);
@@ -134,6 +133,7 @@ public class InheritanceTest extends DamageFixture {
     assertThat(objects.getEventCount("drain_started")).isPositive();
   }
 
+  /** Writes to {@code candidateCount} objects, and returns those that {@code owner} runs. */
   private List<ObjectId> createObjects(SimulatedNode owner, int candidateCount) {
     List<ObjectId> ids =
         IntStream.range(0, candidateCount)
