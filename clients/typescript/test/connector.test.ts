@@ -237,6 +237,9 @@ test('keeps the first socket if it answers before the second is ready', async ()
 });
 
 test('continues on the second socket when the first times out', async () => {
+  // Without jitter on both sockets, the unanswered hedge is replaced before that timeout.
+  const random = vi.spyOn(Math, 'random').mockReturnValue(0.99);
+  onTestFinished(() => random.mockRestore());
   const { client, secondServer, errorCodes } = await startClientOfSilentNode(1500);
   const answer = client.send('a');
   const hedge = await secondServer.acceptConnection();
