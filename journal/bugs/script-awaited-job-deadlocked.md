@@ -24,4 +24,4 @@
 
 A third test lost an update again, in 16 of 16 rounds: earlier work of the section's own event woke a consumer, whose job then counted as joined, and that work resumed without the check of earlier work.
 Admitting more work had thus caused silent losses twice, in programs that were right before, whereas the deadlock reports a failure. The gate is as it was before 34cf424a, with its reset at a conflicting write.
-The tests of the second fix stay, and the expected failure above shows the deadlock. A section also cannot await a consumer that its own request has started.
+The tests of the second fix stay, and the expected failure above shows the deadlock, as does "can wait for another event's job" for compression and polling. A section also cannot await a consumer that its own request has started.

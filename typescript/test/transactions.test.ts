@@ -628,3 +628,17 @@ describe.each(['transaction', 'block'])('woken code in a %s that has read', (kin
     expect(await request('list')).toEqual(kind === 'block' ? { count: 1 } : {});
   });
 });
+
+describe.each(['transaction', 'block'])("a %s can wait for another event's job", (kind) => {
+  test.each([
+    ['that compresses', 'compression', 'await'],
+    ['by polling', 'none', 'poll'],
+  ])('%s', async (_name, source, method) => {
+    const { answer } = await startPoll('ada', `consumeJob/${source}`);
+
+    const [isCompleted] = await Promise.all([request(`awaitJob/${kind},${method}`), answer]);
+
+    expect(isCompleted).toBeTypeOf('boolean');
+    await expectFailure('the completion', () => expect(isCompleted, 'the completion').toBe(true));
+  });
+});

@@ -229,6 +229,31 @@ export const requests: Record<string, Command | undefined> = {
     };
     return kind === 'block' ? ctx.blockConcurrencyWhile(increment) : storage.transaction(increment);
   },
+  /** Runs the next job of `awaitJob`, as a queue's consumer does. The argument is a key of `SOURCES`. */
+  async consumeJob({ waiters }, source) {
+    await new Promise<void>((wake) => waiters.push(wake));
+    await SOURCES[source]?.();
+    waiters.splice(0).forEach((wake) => wake());
+  },
+  /** Returns whether the job has completed within 2 s. The argument is `KIND,METHOD`. */
+  awaitJob({ ctx, waiters }, argument) {
+    const [kind, method] = argument.split(',');
+    const runJob = async () => {
+      await ctx.storage.get('count');
+      waiters.splice(0).forEach((wake) => wake());
+      const completion = new Promise<void>((resolve) => waiters.push(resolve));
+      if (method === 'poll') {
+        for (let pollCount = 0; pollCount < 200 && waiters.length > 0; pollCount++) {
+          await scheduler.wait(10);
+        }
+      } else {
+        // The gate does not track this timer, so it acts as in a plain `await`.
+        await Promise.race([completion, timers.setTimeout(2000)]);
+      }
+      return waiters.length === 0;
+    };
+    return kind === 'block' ? ctx.blockConcurrencyWhile(runJob) : ctx.storage.transaction(runJob);
+  },
   async incrementWithDigest({ ctx: { storage } }) {
     const count = (await storage.get<number>('count')) ?? 0;
     await crypto.subtle.digest('SHA-256', new Uint8Array(1 << 20));
