@@ -7,7 +7,6 @@ import dev.tenure.simulation.overload.OverloadRun;
 import dev.tenure.simulation.overload.OverloadRun.Scenario;
 import dev.tenure.simulation.overload.PhaseResult;
 import dev.tenure.simulation.port.BucketUsage.Count;
-import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
@@ -46,9 +45,7 @@ class OutageEndScenarioTest {
     assertThat(recovery.intervals().get(3).backlogBytes()).isLessThan(backlogBytes / 10);
   }
 
-  /** It fails for about a sixth of the seeds, so an unrelated change can make this one pass. */
   @Test
-  @ExpectedFailure(message = "the requests that the store dropped")
   void recoversWithoutOverflowingTheQueueOfTheStore() {
     assertThat(recovery.getEventCount("simulated_queue_timeout"))
         .as("the requests that the store dropped")

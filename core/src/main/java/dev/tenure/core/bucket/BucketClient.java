@@ -421,6 +421,10 @@ public final class BucketClient {
     return limiter.getWaitingCount(bucket.queue());
   }
 
+  int getRequestEquivalentBytes() {
+    return limiter.bytesPerCost;
+  }
+
   <T> Cancellable run(Request request, Attempt<T> attempt, Consumer<T> callback) {
     var operation = new Operation<>(request, attempt, callback);
     operation.submitAttempt();

@@ -32,7 +32,8 @@ public final class ConditionalWriter {
   /** Just above the median, so two writes in five are sent twice. */
   private static final long EARLY_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  private static final int MAX_HEDGED_BYTES = 2 << 20;
+  /** In units of {@link Bucket#getRequestEquivalentBytes}, which makes it 2 MiB. */
+  private static final long MAX_HEDGED_BODY_COST = 64;
 
   private static final int MAX_PROBE_ATTEMPTS = 5;
 
@@ -200,11 +201,8 @@ public final class ConditionalWriter {
   }
 
   private Request createRequest(String key, byte[] body) {
-    return new Request(
-        key,
-        true,
-        body.length,
-        body.length <= MAX_HEDGED_BYTES ? hedgeNanos : BucketClient.NO_HEDGE);
+    boolean isHedged = body.length <= MAX_HEDGED_BODY_COST * client.getRequestEquivalentBytes();
+    return new Request(key, true, body.length, isHedged ? hedgeNanos : BucketClient.NO_HEDGE);
   }
 
   private static final class Write implements BucketClient.Attempt<Outcome> {

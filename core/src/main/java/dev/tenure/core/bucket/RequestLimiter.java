@@ -52,7 +52,7 @@ public final class RequestLimiter {
   /** In an outage, a background write is sent only if no other has been for this long. */
   private static final long OUTAGE_BACKGROUND_NANOS = TimeUnit.SECONDS.toNanos(4);
 
-  private final int bytesPerCost;
+  final int bytesPerCost;
   private final boolean followsDelay;
   private final BucketProgress readProgress;
   private final BucketProgress writeProgress;
