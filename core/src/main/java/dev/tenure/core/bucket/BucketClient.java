@@ -494,9 +494,7 @@ public final class BucketClient {
     }
 
     private RequestQueue selectQueue() {
-      return isDeletion && failureCount > 0
-          ? bucket.queue().getDeletionRetryQueue()
-          : bucket.queue();
+      return isDeletion ? bucket.queue().getDeletionQueue(failureCount > 0) : bucket.queue();
     }
 
     void resubmitAttempt() {
@@ -564,7 +562,7 @@ public final class BucketClient {
         ticket.queue.consecutiveFailureCount = 0;
         if (isDeletion) {
           // Its first attempt has counted there.
-          bucket.queue().consecutiveFailureCount = 0;
+          bucket.queue().getDeletionQueue(false).consecutiveFailureCount = 0;
         }
         hasRetriedSinceSuccess = false;
         AttemptObserver observer = limiter.attemptObserver;
@@ -582,8 +580,11 @@ public final class BucketClient {
       public void fail(Failure failure) {
         ticket.queue.consecutiveFailureCount++;
         lastFailure = failure;
-        // The repeats for a key that always fails say nothing about the store's load.
-        if (++failureCount == 1 && (failure.isThrottled() || failure.status() == 0)) {
+        // The repeats for a key that always fails say nothing about the store's load. Nor do
+        // deletions, whose successes are not counted.
+        if (++failureCount == 1
+            && !isDeletion
+            && (failure.isThrottled() || failure.status() == 0)) {
           limiter.recordThrottled();
         }
         long nowNanos = scheduler.getMonotonicNanos();

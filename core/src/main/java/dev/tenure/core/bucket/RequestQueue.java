@@ -5,7 +5,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One client's attempts that wait in the {@link RequestLimiter}. Reads and writes wait apart,
@@ -70,7 +69,7 @@ final class RequestQueue {
   /** Its next write in an outage starts no earlier. */
   long nextOutageWriteNanos;
 
-  private @Nullable RequestQueue deletionRetryQueue;
+  private List<RequestQueue> deletionQueues = List.of();
 
   RequestQueue(Priority priority, Scheduler loop, int maxConcurrency, boolean ignoresOutage) {
     this.priority = priority;
@@ -82,17 +81,20 @@ final class RequestQueue {
   }
 
   /**
-   * Returns the queue for the retries of this one's deletions. Nothing bounds the number of
-   * background deletions that a bucket refuses, so no other request may wait behind them. Only its
-   * loop calls it.
+   * Returns the queue for the first attempts of this one's deletions, or for their retries. Nothing
+   * bounds the number of background deletions that a bucket refuses or never answers, so no other
+   * request may wait behind them. Only its loop calls it.
    */
-  RequestQueue getDeletionRetryQueue() {
+  RequestQueue getDeletionQueue(boolean isRetry) {
     if (priority != Priority.BACKGROUND) {
       return this;
-    } else if (deletionRetryQueue == null) {
-      deletionRetryQueue = new RequestQueue(priority, loop, MAX_CONCURRENT_DELETION_RETRIES, false);
+    } else if (deletionQueues.isEmpty()) {
+      deletionQueues =
+          List.of(
+              new RequestQueue(priority, loop, maxConcurrency, false),
+              new RequestQueue(priority, loop, MAX_CONCURRENT_DELETION_RETRIES, false));
     }
-    return deletionRetryQueue;
+    return isRetry ? deletionQueues.getLast() : deletionQueues.getFirst();
   }
 
   SequencedSet<Ticket> getTickets(Ticket ticket) {

@@ -1,5 +1,6 @@
 package dev.tenure.simulation.port;
 
+import dev.tenure.core.port.Bucket.Failure;
 import org.jspecify.annotations.Nullable;
 
 /** The faults of the requests from one node to the bucket. Rates are probabilities per request. */
@@ -45,8 +46,10 @@ public final class BucketFaults {
   /** A read of a key with this prefix gets an error page with status 200, and a write gets 405. */
   public @Nullable String errorPagePrefix;
 
-  /** Every request with this method gets a 403: GET, PUT, LIST or DELETE. */
+  /** Every request with this method gets {@link #methodFailure}: GET, PUT, LIST or DELETE. */
   public @Nullable String failingMethod;
+
+  public Failure methodFailure = new Failure(403, "AccessDenied");
 
   /** A PUT with a larger body is not answered. */
   public int maxBodyBytes = Integer.MAX_VALUE;

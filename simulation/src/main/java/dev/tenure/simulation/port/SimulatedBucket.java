@@ -135,7 +135,7 @@ public final class SimulatedBucket implements Bucket {
             } else if (faults.isBucketMissing) {
               fail(new Failure(404, "NoSuchBucket: the bucket does not exist"));
             } else if (method.equals(faults.failingMethod)) {
-              fail(new Failure(403, "AccessDenied"));
+              fail(faults.methodFailure);
             } else if (faults.outage == Outage.RESET) {
               fail(new Failure(0, "connection reset"));
             } else if (faults.outage == Outage.ERROR
