@@ -15,7 +15,9 @@ import dev.tenure.api.Response;
 import dev.tenure.simulation.actor.ObjectFleet.Answer;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.wire.ServerFrame;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Calls, history reads and copies, whose results arrive in a later transaction. */
@@ -78,6 +80,21 @@ class DeferredResponseTest {
     assertThat(fleet.post(FIRST, "call refuse").body()).isEqualTo("failed teapot");
     assertThat(fleet.get(FIRST, "call put a y").body()).isEqualTo("failed handler_failed");
     assertThat(fleet.get(FIRST, "call get").body()).isEqualTo("replied a=x");
+  }
+
+  @Test
+  void hidesTheErrorOfACallIfTheInstanceWithItsFailureResponderIsDiscarded() {
+    fleet.post(FIRST, "put a 1");
+    // The callee's activation then outlasts the second request.
+    fleet.fleet.getNodes().forEach(node -> node.getBucketFaults().hasS3Latency = true);
+    List<Answer> answers = fleet.submit(FIRST, "POST", "call refuse", "key", null);
+    fleet.runFor(Duration.ofMillis(10));
+    fleet.post(FIRST, "put a 2;throw");
+    fleet.waitUntil("the request is answered", () -> !answers.isEmpty());
+
+    assertThat(answers.getFirst().body()).startsWith("outcome_unknown");
+    assertThat(fleet.request(FIRST, "POST", "call refuse", "key", null).body())
+        .startsWith("outcome_unknown");
   }
 
   @Test

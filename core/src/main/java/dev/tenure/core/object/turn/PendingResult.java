@@ -228,6 +228,8 @@ final class PendingResult<T> implements Pending<T> {
     boolean isLive = !hasStarted && current.getInstanceHolder().getGeneration().equals(generation);
     // An abandoned turn has discarded the instance, so its repetition cannot make the call.
     Refusal abandonment = isLive ? null : current.getCalls().findForcedRefusal(HANDLER_NAME);
+    // With onFailure, only the application decides what a client learns of the error.
+    HostError visibleError = onFailure == null ? error : null;
     if (admission != null) {
       if (isLive && handler != null) {
         admission.runDecision(current, HANDLER_NAME, ignoreResponse(handler));
@@ -242,10 +244,10 @@ final class PendingResult<T> implements Pending<T> {
     } else if (abandonment != null) {
       request.refuse(current, abandonment, true);
     } else if (!isLive && request.http().isReadOnly()) {
-      request.restart(current, error, request.shortage());
+      request.restart(current, visibleError, request.shortage());
     } else if (!isLive || handler == null) {
-      boolean isFinal = error != null && !error.isRetryable();
-      request.refuse(current, error == null ? DISCARDED : Refusal.of(error), isFinal);
+      boolean isFinal = visibleError != null && !visibleError.isRetryable();
+      request.refuse(current, visibleError == null ? DISCARDED : Refusal.of(visibleError), isFinal);
     } else if (request.shortage() != null && !current.getMemory().hasReservation()) {
       throw request.shortage();
     } else if (!request.repeatStoredAnswer(current)) {
