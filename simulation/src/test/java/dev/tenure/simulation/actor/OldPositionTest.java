@@ -13,13 +13,15 @@ import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ServerFrame;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** In a bucket outage, a client presents a position that is older than the epoch table. */
 class OldPositionTest {
+  /** The repeats of this command move the first write from the head to a chunk. */
+  private static final String LARGE_WRITE = "fill a 1000";
+
   private final ObjectFleet fleet =
       new ObjectFleet(
           1,
@@ -29,12 +31,11 @@ class OldPositionTest {
   private Position oldPosition;
   private Position lastPosition;
 
-  @BeforeEach
-  void startOutageAfterManyActivations() {
+  private void startOutageAfterManyActivations(String command) {
     oldPosition = fleet.post(FIRST, "put a 1").position();
     for (int count = 0; count <= HistoryConfig.createDefault().maxEpochCount(); count++) {
       fleet.waitUntil("the object is released", () -> fleet.readHead(FIRST).owner() == null);
-      lastPosition = fleet.post(FIRST, "fill a 1000").position();
+      lastPosition = fleet.post(FIRST, command).position();
     }
     // An open socket keeps the object resident.
     fleet.connect(FIRST, "other").waitFor(ServerFrame.Welcome.class);
@@ -43,18 +44,21 @@ class OldPositionTest {
 
   @Test
   void admitsAClientWithAnOldMirror() {
+    startOutageAfterManyActivations(LARGE_WRITE);
     checkIsAdmitted(lastPosition, List.of(new ClientFrame.Mirror("a", oldPosition)));
   }
 
   @Test
   @ExpectedFailure(message = "the client's Welcomes")
   void admitsAClientWithAnOldLastPosition() {
+    startOutageAfterManyActivations(LARGE_WRITE);
     checkIsAdmitted(oldPosition, List.of());
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 10})
   void refusesARequestWithAnOldLastPositionBeforeItsDeadline(int outageSeconds) {
+    startOutageAfterManyActivations(LARGE_WRITE);
     fleet.runFor(Duration.ofSeconds(outageSeconds));
     List<ObjectFleet.Answer> answers = fleet.submit(FIRST, "POST", "put b 1", null, oldPosition);
     fleet.runFor(Duration.ofSeconds(outageSeconds == 0 ? 8 : 1));
@@ -65,6 +69,15 @@ class OldPositionTest {
     fleet.runFor(Duration.ofSeconds(20));
     assertThat(fleet.request(FIRST, "GET", "get", null, oldPosition).position())
         .isEqualTo(lastPosition);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"put a 2", LARGE_WRITE + ";purge-before-now"})
+  void answersARequestWhoseOldLastPositionIsInTheHeadOrPurged(String command) {
+    startOutageAfterManyActivations(command);
+    fleet.runFor(Duration.ofSeconds(10));
+
+    assertThat(fleet.request(FIRST, "POST", "put b 1", null, oldPosition).status()).isEqualTo(200);
   }
 
   private void checkIsAdmitted(Position position, List<ClientFrame.Mirror> mirrors) {

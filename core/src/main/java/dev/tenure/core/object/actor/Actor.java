@@ -499,7 +499,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
                     _ -> exchange.finish(new InvocationResult.Failed(failure.toError(), null)));
           }
         });
-    if (owned.isOlderThanEpochTable(lastPosition)) {
+    if (owned.needsBucketToCheck(lastPosition)) {
       failInOutage(checked);
     }
     if (!checked.isComplete()) {

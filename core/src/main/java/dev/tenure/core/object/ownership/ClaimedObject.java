@@ -20,6 +20,7 @@ import dev.tenure.core.storage.history.ErasureLimit;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryPoint;
+import dev.tenure.core.storage.history.HistoryReader;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
@@ -275,8 +276,8 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
   }
 
   @Override
-  public boolean isOlderThanEpochTable(Position position) {
-    return getHistory().findSurvivingPosition(position) == null;
+  public boolean needsBucketToCheck(Position position) {
+    return HistoryReader.needsBucketToCheck(getHistory(), position);
   }
 
   @Override

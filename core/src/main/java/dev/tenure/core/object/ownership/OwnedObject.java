@@ -105,7 +105,7 @@ public interface OwnedObject {
   void findSurvivingPosition(Position position, Consumer<HistoryResult<Position>> callback);
 
   /** Whether {@link #findSurvivingPosition} has to read the bucket. */
-  boolean isOlderThanEpochTable(Position position);
+  boolean needsBucketToCheck(Position position);
 
   /** Whether {@code position} is in the history, as far as that is known without the bucket. */
   boolean isRecentPosition(Position position);

@@ -59,6 +59,14 @@ public final class HistoryReader {
     }
   }
 
+  /** Whether {@link #findSurvivingPosition} has to read a chunk. */
+  public static boolean needsBucketToCheck(History history, Position position) {
+    var point = new HistoryPoint.AtPosition(position);
+    return history.findSurvivingPosition(position) == null
+        && point.includes(history.manifest().getStart())
+        && !point.includes(history.manifest().inline().previous());
+  }
+
   /** Finds the last write that is not after {@code position} in epoch or in sequence (R15). */
   public void findSurvivingPosition(
       History history, Position position, Consumer<HistoryResult<Position>> callback) {
