@@ -19,8 +19,13 @@ A third test found three remainders.
 | Symptom | Cause | Fix |
 |---|---|---|
 | `--replace` dropped the write of a lost chunk that no snapshot followed, while the owner still served it. | Only snapshots counted as later states. | The last write of an intact head whose record is missing counts too, unless the backup has it. |
-| A recovery or import over a lost head erased earlier salvage by another cluster's purge. | The check was skipped for a damaged head, and an import had none. | Both compare with the witness's limit. Without a witness, the object's own purges cannot be told from foreign ones, and the check is still skipped. |
-| An import over a lost head destroyed an edited import of the same export. | Only the sequence was compared. | The readable records must equal the file's. Without a witness or later writes, they count as an unfinished import. |
+| A recovery or import over a lost head erased earlier salvage by another cluster's purge. | The check was skipped for a damaged head, and an import had none. | Both compare with the witness's limit. |
+| An import over a lost head destroyed an edited import of the same export. | Only the sequence was compared. | The readable records must equal the file's. |
+
+Both fixes at first needed the witness, and an intact, empty head skipped the check of the salvage.
+
+- That check now always runs. Without a witness, the object's own erasures cannot be told from foreign ones, so salvage that they cover must be given up explicitly. An import lists the salvage once if a vacant name's export has a purge.
+- A snapshot in the import's epoch now shows that it had finished, as a later write does. Without a head, a witness, a snapshot and a later chunk, the bucket equals that after an interrupted import. `repair` finds no state there either, and the next import replaces the chunks.
 
 A later reading found that only a missing *next* piece was noticed, and a test confirmed it. No piece says that it is the first, so the record before each must now be in the salvage or the history.
 

@@ -32,6 +32,8 @@ import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryVerifier;
+import dev.tenure.core.storage.history.LossEntry;
+import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.core.storage.history.Manifest;
 import dev.tenure.core.storage.history.ManifestWriter;
 import dev.tenure.core.storage.history.OwnerResolver;
@@ -42,7 +44,6 @@ import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.history.SnapshotRef;
 import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.history.WakeUpEntry;
-import dev.tenure.core.storage.history.WakeUpPause;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.core.storage.state.WriteRecord;
@@ -51,7 +52,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -88,13 +88,15 @@ final class ObjectRecovery {
   private final long startNanos = CommandEnvironment.getCurrent().getMonotonicNanos();
   private final HistoryConfig config = HistoryConfig.createDefault();
   private Position position;
-  private long pauseNanos;
   private boolean hasSelectedWrites = true;
   private boolean isOutdated;
   private Predicate<Position> isLost = _ -> false;
   private @Nullable Occupant occupant;
   private @Nullable Head newHead;
   private Optional<WakeUpEntry> wakeUp = Optional.empty();
+
+  /** The end of the history that an earlier run has installed. */
+  private Optional<Position> earlierRunPosition = Optional.empty();
 
   ObjectRecovery(
       StoredGeneration generation, BucketSession target, ObjectId id, Replacement replacement) {
@@ -140,28 +142,17 @@ final class ObjectRecovery {
     return wakeUp;
   }
 
-  void pauseWakeUps() {
-    if (replacement != Replacement.NONE) {
-      CommandEnvironment environment = CommandEnvironment.getCurrent();
-      UUID pauseId = environment.createUuid();
-      target.runOperation(
-          onDone -> new WakeUpPause(key).storeKey(target.getBucketClient(), pauseId, onDone));
-      pauseNanos = environment.getMonotonicNanos();
-    }
-  }
-
-  void resumeWakeUps() {
-    if (replacement != Replacement.NONE) {
-      target.runOperation(
-          onDone -> new WakeUpPause(key).deleteKeys(target.getBucketClient(), onDone));
-    }
-  }
-
-  /** Checks that the object may be recovered and that its copy is readable. It writes nothing. */
-  void checkRecovery(CreationBatch batch, @Nullable AdminClient admin) {
+  /**
+   * Checks that the object may be recovered and that its copy is readable. It writes nothing.
+   *
+   * @param pauseNanos the monotonic time since which a replaced object's wake-ups are paused
+   */
+  void checkRecovery(CreationBatch batch, @Nullable AdminClient admin, long pauseNanos) {
     visitBackedUpHead(
         backedUp -> {
-          occupant = checkOccupant(batch.getInstaller(), waitForRelease(batch, admin), backedUp);
+          occupant =
+              checkOccupant(
+                  batch.getInstaller(), waitForRelease(batch, admin, pauseNanos), backedUp);
           if (occupant instanceof Vacant(Target vacant)) {
             isLost = selectLostWrites(vacant, backedUp);
             checkSource(backedUp);
@@ -177,10 +168,16 @@ final class ObjectRecovery {
   private void compareInstalledHistory() {
     StoredObject current = target.readObjectOrTombstone(key, Function.identity());
     Position last = current.history().getLast().position();
+    long epoch = ((Installed) requireNonNull(occupant)).epoch();
+    earlierRunPosition =
+        current.head().claim().losses().stream()
+            .filter(loss -> loss.epoch() == epoch)
+            .map(LossEntry::survivingPosition)
+            .findFirst();
     hasSelectedWrites =
         findSurvivingPosition(target, current.history(), position)
-            .map(position::equals)
-            .orElse(true);
+            .or(() -> earlierRunPosition)
+            .equals(Optional.of(position));
     boolean isUnchanged = last.equals(position) && current.head().owner() == null;
     isOutdated = !hasSelectedWrites || (replacement != Replacement.NONE && !isUnchanged);
   }
@@ -221,6 +218,22 @@ final class ObjectRecovery {
         Position end = requireNonNull(newHead).getLastPosition();
         target.runOperation(onStored -> batch.getInstaller().reportLoss(vacant, end, onStored));
       }
+    }
+  }
+
+  /** An earlier run may have ended between its head and the report of the replaced writes. */
+  void storeMissingLossReport(boolean hasSalvage) {
+    boolean mayHaveLostWrites =
+        replacement == Replacement.WITH_LOSS || (replacement != Replacement.NONE && hasSalvage);
+    if (!mayHaveLostWrites || earlierRunPosition.isEmpty()) {
+      return;
+    }
+    Position end = earlierRunPosition.get();
+    if (target.listKeys(LossReport.PREFIX + key).stream()
+        .flatMap(each -> target.readKey(each, body -> LossReport.decode(each, body)).stream())
+        .noneMatch(stored -> stored.survivingPosition().equals(end))) {
+      var report = new LossReport(key.toString(), Position.START, end, target.getStoreMillis());
+      target.runOperation(onStored -> report.store(target.getBucketClient(), onStored));
     }
   }
 
@@ -292,14 +305,15 @@ final class ObjectRecovery {
    * A deletion would be faster, but it also erases salvaged writes, and those that browsers have
    * stored.
    */
-  private Occupant waitForRelease(CreationBatch batch, @Nullable AdminClient admin) {
+  private Occupant waitForRelease(
+      CreationBatch batch, @Nullable AdminClient admin, long pauseNanos) {
     CommandEnvironment environment = CommandEnvironment.getCurrent();
     OwnerResolver owners = batch.getInstaller().owners();
     Occupant found = findOccupant(batch);
     int refusalCount = 0;
     while (true) {
       boolean isOpen = isOpen(owners, found);
-      if (!isOpen && !mayBeWoken(found)) {
+      if (!isOpen && !mayBeWoken(found, pauseNanos)) {
         break;
       }
       if (isOpen && admin != null) {
@@ -321,7 +335,7 @@ final class ObjectRecovery {
   }
 
   /** A node sees the pause only in its next scan. */
-  private boolean mayBeWoken(Occupant found) {
+  private boolean mayBeWoken(Occupant found, long pauseNanos) {
     return replacement != Replacement.NONE
         && found instanceof Written(HeadStatus status)
         && status.stored().head().claim().indexedWakeUpMillis() != Long.MAX_VALUE
@@ -360,6 +374,11 @@ final class ObjectRecovery {
     Position end = backedUp.getLastPosition();
     boolean isDamaged = vacant.status() instanceof HeadStatus.Damaged;
     if (!isDamaged && !vacant.replacesWrites()) {
+      if (replacement != Replacement.WITH_LOSS
+          && erasesSalvage(vacant, backedUp, readErasureLimit(backedUp))) {
+        throw new BucketSession.HistoryException(
+            "has writes that salvage cannot keep, because they precede an erasure or the creation in the backup's cluster; save the output of 'tenure salvage --json', and give them up with --replace --accept-loss");
+      }
       return Positions.selectAfter(end);
     }
     ReplacedHistory replaced =
@@ -379,14 +398,21 @@ final class ObjectRecovery {
 
   private boolean losesWrites(
       Target vacant, Head backedUp, ReplacedHistory replaced, Predicate<Position> isLost) {
+    ErasureLimit newLimit = readErasureLimit(backedUp);
+    return replaced.losesWrites(isLost, newLimit) || erasesSalvage(vacant, backedUp, newLimit);
+  }
+
+  private ErasureLimit readErasureLimit(Head backedUp) {
+    ObjectState state = source.readLatestState(new History(key, backedUp.manifest()));
+    return backedUp.erasureLimit().mergeWith(PurgeMarks.getLimit(state));
+  }
+
+  private boolean erasesSalvage(Target vacant, Head backedUp, ErasureLimit newLimit) {
     var history = new History(key, backedUp.manifest());
-    ErasureLimit newLimit =
-        backedUp.erasureLimit().mergeWith(PurgeMarks.getLimit(source.readLatestState(history)));
-    return replaced.losesWrites(isLost, newLimit)
-        || target.<Boolean>read(
-            callback ->
-                ReplacedHistory.checkSalvageErasure(
-                    target.getStore(), vacant, newLimit, history::isKnownToContain, callback));
+    return target.<Boolean>read(
+        callback ->
+            ReplacedHistory.checkSalvageErasure(
+                target.getStore(), vacant, newLimit, history::isKnownToContain, callback));
   }
 
   /** The result is empty if that part of the history has expired. */

@@ -4,6 +4,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.cli.admin.AdminClient;
 import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.cli.common.Output;
 import dev.tenure.cli.scan.CreationRun;
 import dev.tenure.cli.scan.ObjectScan;
@@ -125,12 +126,19 @@ final class RecoveryBatch {
 
   /** Returns whether the batch can commit. */
   private boolean installObjects(CreationBatch batch) {
-    recoveries.values().forEach(ObjectRecovery::pauseWakeUps);
+    var pauses =
+        new WakeUpPauser(
+            target.getStore(),
+            replacement == Replacement.NONE
+                ? List.of()
+                : recoveries.values().stream().map(ObjectRecovery::getKey).toList());
+    target.runOperation(pauses::pauseWakeUps);
+    long pauseNanos = CommandEnvironment.getCurrent().getMonotonicNanos();
     boolean canCommit =
-        runPhase(recovery -> recovery.checkRecovery(batch, admin))
+        runPhase(recovery -> recovery.checkRecovery(batch, admin, pauseNanos))
             && runPhase(ObjectRecovery::uploadHistory)
             && (writeHeads(batch) || target.read(batch::findIfUncommitted).isEmpty());
-    recoveries.values().forEach(ObjectRecovery::resumeWakeUps);
+    target.runOperation(pauses::resumeWakeUps);
     return canCommit;
   }
 
@@ -153,6 +161,9 @@ final class RecoveryBatch {
     Predicate<ObjectKey> hasSalvage = target.await(salvage::listObjectKeys)::contains;
     recoveries.forEach(
         (object, recovery) -> {
+          scan.runChecked(
+              object.object(),
+              () -> recovery.storeMissingLossReport(hasSalvage.test(recovery.getKey())));
           if (created.contains(object) && hasSalvage.test(recovery.getKey())) {
             scan.runChecked(object.object(), () -> recovery.eraseObsoleteSalvage(salvage));
           }

@@ -153,6 +153,12 @@ public final class RepairCommand implements Callable<Integer> {
           ObjectRepair.Result result =
               session.read(callback -> repair.repairObject(acceptsLoss, callback));
           resultsByObject.put(object, result);
+          if (!repair.getLostPins().isEmpty()) {
+            String warning =
+                "warning: %s lacks the states of its pins %s; unpin them"
+                    .formatted(object, repair.getLostPins());
+            output.getErr().println(Output.escape(warning));
+          }
           if (result.outcome() == ObjectRepair.Outcome.LOSS_NOT_ACCEPTED) {
             scan.addError(
                 object,

@@ -14,12 +14,14 @@ import dev.tenure.core.storage.history.BatchRecord;
 import dev.tenure.core.storage.history.BatchStore;
 import dev.tenure.core.storage.history.ErasureLimit;
 import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.core.storage.history.Manifest;
 import dev.tenure.core.storage.history.ManifestWriter;
+import dev.tenure.core.storage.history.Pins;
 import dev.tenure.core.storage.history.RestoreMarks;
 import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.history.StoredHead;
@@ -38,8 +40,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -199,8 +204,31 @@ class ReplacedHistoryTest extends MessageFixtureTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void keepsTheSalvageOfALostHeadThatThePurgeOfAnotherClusterCovers(boolean usesImport)
+  void refusesToImportOverAnEditedImportWithoutHeadAndWitness(boolean hasLaterWrite)
       throws IOException {
+    String export = run("export").output();
+    deleteObject(LARGE_KEY);
+    Path edited = Files.writeString(directory.resolve("edited"), export.replace("first", "edited"));
+    checkSuccess(run("import", edited.toString()));
+    if (hasLaterWrite) {
+      appendValue("later");
+    } else {
+      updateHead(LARGE_KEY, this::addSnapshot);
+    }
+    deleteKey("test", HEAD_KEY);
+    deleteKey("test", HeadWitness.PREFIX + LARGE_KEY);
+    Path original = Files.writeString(directory.resolve("original"), export);
+
+    checkFailure(run("import", original.toString()), "has a later state");
+
+    checkSuccess(run("repair", "board/large", "--accept-loss"));
+    assertThat(run("inspect", "board/large").output()).contains("edited");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 1", "false, 2", "true, 2", "false, 3", "true, 3"})
+  void keepsTheSalvageOfALostHeadThatThePurgeOfAnotherClusterCovers(
+      boolean usesImport, int lostPrefixCount) throws IOException {
     checkSuccess(runRestore("standby"));
     appendValue("second");
     checkSuccess(runRestore("test", "board/large", "--replace"));
@@ -214,7 +242,11 @@ class ReplacedHistoryTest extends MessageFixtureTest {
     checkSuccess(runOnPrefix("standby", "backup", backupOption));
     Path file =
         Files.writeString(directory.resolve("file"), runOnPrefix("standby", "export").output());
-    deleteKey("test", HEAD_KEY);
+    // Without all three, the name has an intact, empty head.
+    Stream.of(HEAD_KEY, HeadWitness.PREFIX, HistoryKeys.getBlobPrefix(LARGE_KEY))
+        .limit(lostPrefixCount)
+        .flatMap(this::listKeys)
+        .forEach(key -> deleteKey("test", key));
 
     Result result =
         usesImport
@@ -236,6 +268,65 @@ class ReplacedHistoryTest extends MessageFixtureTest {
 
     checkFailure(result, "an interrupted run");
     assertThat(listSalvagedSequences()).containsExactly(2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void comparesTheSourceOfAResumedRunWithAnExpiredHistory(boolean hasNewerGeneration) {
+    appendValue("second");
+    String newerOption = "--backup-bucket=s3://tenure/newer";
+    checkSuccess(run("backup", newerOption));
+    checkSuccess(runRestore("test", "board/large", "--replace"));
+    reopenBatch();
+    for (int index = 0; index < 140; index++) {
+      appendRecord(LARGE, 1, WRITE);
+    }
+    eraseObject(LARGE, "purge");
+
+    if (hasNewerGeneration) {
+      checkFailure(run("restore-backup", newerOption, "board/large"), "an interrupted run");
+    } else {
+      checkSuccess(runRestore("test", "board/large"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storesOneLossReportInAResumedReplacement(boolean isReportMissing) {
+    appendValue("second");
+    checkSuccess(runRestore("test", "board/large", "--replace"));
+    reopenBatch();
+    if (isReportMissing) {
+      checkSuccess(run("losses", "--clear-reported"));
+    }
+
+    checkSuccess(runRestore("test", "board/large", "--replace"));
+
+    assertThat(run("losses").output()).containsOnlyOnce("missing after 1.1 in board/large");
+  }
+
+  @Test
+  void keepsTheReadablePinnedStatesBeforeAGapAndNamesTheOtherPins() {
+    var pins =
+        new TreeMap<>(
+            Map.of("readable", Position.parse("1.1"), "unreadable", Position.parse("3.3")));
+    appendValue("second");
+    List<String> lostKeys = appendChunk("third");
+    appendRecord(LARGE, 1, Pins.createOperation(pins));
+    updateHead(LARGE_KEY, this::addSnapshot);
+    lostKeys.forEach(key -> deleteKey("test", key));
+
+    String[] inspection = {"inspect", "board/large", "--at", "1.1"};
+    checkSuccess(run(inspection));
+
+    Result result = run("repair", "board/large", "--accept-loss");
+
+    checkSuccess(result);
+    checkSuccess(run("collect"));
+    assertThat(run(inspection).output()).contains("first").doesNotContain("second");
+    assertThat(result.errorOutput()).contains("pins [unreadable]");
+    checkSuccess(run("verify"));
+    checkSuccess(runBackup());
   }
 
   @Test

@@ -164,6 +164,15 @@ final class CommandProcess extends WorldEnvironment {
   }
 
   @Override
+  public void startTask(Runnable task) {
+    if (deployment.nextTaskDelay.isPositive()) {
+      sleep(deployment.nextTaskDelay);
+      deployment.nextTaskDelay = Duration.ZERO;
+    }
+    super.startTask(task);
+  }
+
+  @Override
   public void sleep(Duration duration) {
     deployment.coroutines.sleep(duration);
   }

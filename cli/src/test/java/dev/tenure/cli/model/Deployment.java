@@ -34,6 +34,9 @@ final class Deployment {
   final Coroutines coroutines;
   final BucketFaults commandFaults = new BucketFaults();
 
+  /** The delay before the next parallel task of a command, such as the write of a head. */
+  Duration nextTaskDelay = Duration.ZERO;
+
   private final Map<BucketUrl, BucketStore> stores = new HashMap<>();
   private final EventLog log;
 

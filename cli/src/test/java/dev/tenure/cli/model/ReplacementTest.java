@@ -23,18 +23,24 @@ class ReplacementTest {
 
   @Test
   void replacesAnObjectWhoseAlarmsKeepFiring() {
-    runScenario(this::replaceObjectWithAlarms);
+    runScenario(() -> replaceObjectWithAlarms(400, Duration.ZERO));
   }
 
-  private void replaceObjectWithAlarms() {
+  @Test
+  void pausesTheAlarmsForLongerThanTheTimeoutOfOnePause() {
+    runScenario(() -> replaceObjectWithAlarms(4000, Duration.ofMinutes(7)));
+  }
+
+  private void replaceObjectWithAlarms(long intervalMillis, Duration headWriteDelay) {
     ObjectModel object = model.getObjects().getFirst();
     String backupOption = " --backup-bucket " + Deployment.BACKUP_URL;
     writeObject(object);
     deployment.requireSuccess("backup" + backupOption);
-    for (long delayMillis = 0; delayMillis < 120_000; delayMillis += 400) {
-      clients.sendWrite(object, Write.Kind.ALARM, object, delayMillis);
+    for (int index = 0; index < 300; index++) {
+      clients.sendWrite(object, Write.Kind.ALARM, object, index * intervalMillis);
     }
     deployment.coroutines.sleep(Duration.ofSeconds(5));
+    deployment.nextTaskDelay = headWriteDelay;
 
     deployment.requireSuccess(
         "restore-backup --replace --admin-url http://node:7012 " + object.getId() + backupOption);

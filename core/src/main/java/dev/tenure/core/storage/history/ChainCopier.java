@@ -2,6 +2,7 @@ package dev.tenure.core.storage.history;
 
 import static dev.tenure.core.storage.history.HistoryResult.chain;
 
+import dev.tenure.api.Position;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.HistoryRemains.Range;
 import dev.tenure.core.storage.history.HistoryResult.Success;
@@ -9,6 +10,8 @@ import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.WriteRecord;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 
 /**
@@ -16,14 +19,24 @@ import java.util.function.Consumer;
  * the lost head may still delete any of them (see {@link BlobId}).
  *
  * <p>Thread: the event loop.
+ *
+ * @param intactManifest that of the replaced head, or {@link Manifest#EMPTY} if that is damaged
  */
 record ChainCopier(
     HistoryStore store,
     HistoryConfig config,
     ObjectKey objectKey,
     long baseRevision,
-    RepairPlan plan) {
-  record Copy(Manifest manifest, ObjectState state) {}
+    RepairPlan plan,
+    Manifest intactManifest) {
+  record Copy(Manifest manifest, ObjectState state) {
+    /** Returns the names of the pins whose states {@code manifest} lacks. */
+    List<String> listLostPins() {
+      SortedMap<String, Position> pins = loadEarlierPins(state, manifest);
+      manifest.pinned().forEach(kept -> pins.values().removeIf(kept.mark().position()::equals));
+      return List.copyOf(pins.keySet());
+    }
+  }
 
   void copyChain(Consumer<HistoryResult<Copy>> callback) {
     Consumer<HistoryResult<Manifest>> onRecordsCopied =
@@ -86,7 +99,7 @@ record ChainCopier(
 
   private void addPinnedSnapshots(
       Manifest base, ObjectState state, Consumer<HistoryResult<Copy>> callback) {
-    Consumer<List<SnapshotRef>> onCopied =
+    Consumer<List<Optional<SnapshotRef>>> onCopied =
         pinned -> {
           var manifest =
               new Manifest(
@@ -96,16 +109,37 @@ record ChainCopier(
                   base.permanentSnapshot(),
                   base.inline(),
                   plan.createEpochTable(config.maxEpochCount()),
-                  pinned);
+                  pinned.stream().flatMap(Optional::stream).toList());
           callback.accept(new Success<>(new Copy(manifest, state)));
         };
-    List<SnapshotRef> pinned =
-        Pins.loadPins(state).values().stream()
-            .filter(position -> position.sequence() < base.getStart().sequence())
-            .distinct()
-            .flatMap(position -> plan.findSnapshot(position).stream())
-            .toList();
-    Parallel.map(pinned, 1, this::copySnapshot, chain(callback, onCopied));
+    List<Position> positions = loadEarlierPins(state, base).values().stream().distinct().toList();
+    Parallel.map(positions, 1, this::copyPinnedState, chain(callback, onCopied));
+  }
+
+  /** Returns the pins that need a snapshot, because they precede the start of {@code manifest}. */
+  private static SortedMap<String, Position> loadEarlierPins(ObjectState state, Manifest manifest) {
+    SortedMap<String, Position> pins = Pins.loadPins(state);
+    pins.values()
+        .removeIf(pin -> pin.sequence() == 0 || pin.sequence() >= manifest.getStart().sequence());
+    return pins;
+  }
+
+  /** The result is empty if the state at {@code pin} is not readable. */
+  private void copyPinnedState(
+      Position pin, Consumer<HistoryResult<Optional<SnapshotRef>>> callback) {
+    Optional<SnapshotRef> snapshot = plan.findSnapshot(pin);
+    var unreadable = new Success<Optional<SnapshotRef>>(Optional.empty());
+    if (snapshot.isPresent()) {
+      copySnapshot(
+          snapshot.get(),
+          chain(callback, copy -> callback.accept(new Success<>(Optional.of(copy)))));
+    } else if (pin.sequence() <= intactManifest.getStart().sequence()) {
+      callback.accept(unreadable);
+    } else {
+      new HistoryRewriter(store, config, objectKey, baseRevision, intactManifest)
+          .storePinnedSnapshot(
+              pin, result -> callback.accept(result instanceof Success ? result : unreadable));
+    }
   }
 
   private void copySnapshot(SnapshotRef snapshot, Consumer<HistoryResult<SnapshotRef>> callback) {

@@ -233,8 +233,8 @@ public final class HistoryRewriter {
             }));
   }
 
-  private void storePinnedSnapshot(
-      Position pin, Consumer<HistoryResult<Optional<SnapshotRef>>> callback) {
+  /** The result is empty if {@code pin} is not in the history. */
+  void storePinnedSnapshot(Position pin, Consumer<HistoryResult<Optional<SnapshotRef>>> callback) {
     storeSnapshot(
         new HistoryPoint.AtPosition(pin),
         pin.sequence(),

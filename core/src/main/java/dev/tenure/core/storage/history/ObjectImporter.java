@@ -5,6 +5,7 @@ import static dev.tenure.core.storage.history.HistoryResult.chain;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.Pending;
 import dev.tenure.core.storage.history.HeadInstaller.Target;
 import dev.tenure.core.storage.history.HistoryResult.Cause;
 import dev.tenure.core.storage.history.HistoryResult.Failure;
@@ -20,11 +21,13 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates the objects of a file in a {@link CreationBatch}. It never changes an object that has
@@ -110,6 +113,9 @@ public final class ObjectImporter {
   private final HistoryStore store;
   private final HistoryConfig config;
 
+  /** One listing serves all vacant names of the file. */
+  private @Nullable Pending<Set<ObjectKey>> salvagedKeys;
+
   public ObjectImporter(CreationBatch batch, HistoryConfig config) {
     this.batch = batch;
     this.store = batch.getInstaller().store();
@@ -193,7 +199,7 @@ public final class ObjectImporter {
     batch.findOccupant(source.key(), source.id(), chain(callback, onOccupant));
   }
 
-  /** Fails if the name has lost its head, and salvage cannot keep its state. */
+  /** Fails if salvage cannot keep the name's salvaged writes, or the state of its lost head. */
   private void selectLostWrites(
       Source source,
       Target target,
@@ -201,7 +207,13 @@ public final class ObjectImporter {
       BiConsumer<Target, Predicate<Position>> onSelected) {
     Position end = source.exportedPosition();
     if (target.status() instanceof HeadStatus.Intact) {
-      onSelected.accept(target, Positions.selectAfter(end));
+      checkSalvageErasure(
+          source,
+          target,
+          refuseLoss(
+              "has writes that salvage cannot keep, because they precede a purge in the export's cluster; save the output of 'tenure salvage --json', and erase them with 'tenure salvage --discard'",
+              onFailure,
+              () -> onSelected.accept(target, Positions.selectAfter(end))));
       return;
     }
     EpochTable epochs = source.epochs().table();
@@ -216,18 +228,28 @@ public final class ObjectImporter {
                       last ->
                           Optional.ofNullable(epochs.findSurvivingPosition(last, end.sequence())))
                   .orElse(Positions.selectAfter(end));
-          Consumer<Boolean> onChecked =
-              losesWrites -> {
-                if (losesWrites) {
-                  onFailure.accept(
-                      new Failure<>(
-                          Cause.CONFLICT,
-                          "is damaged, and has a later state that salvage cannot keep, because its records are missing, purged, expired or imported, or precede a purge in the export's cluster; run 'tenure repair', or delete it with --force to replace it"));
-                } else {
-                  onSelected.accept(target, isLost);
-                }
-              };
-          checkLoss(source, target, replaced, isLost, chain(onFailure, onChecked));
+          checkLoss(
+              source,
+              target,
+              replaced,
+              isLost,
+              refuseLoss(
+                  "is damaged, and has a later state that salvage cannot keep, because its records are missing, purged, expired or imported, or precede a purge in the export's cluster; run 'tenure repair', or delete it with --force to replace it",
+                  onFailure,
+                  () -> onSelected.accept(target, isLost)));
+        });
+  }
+
+  private static Consumer<HistoryResult<Boolean>> refuseLoss(
+      String message, Consumer<HistoryResult<Outcome>> onFailure, Runnable onNoLoss) {
+    return chain(
+        onFailure,
+        losesWrites -> {
+          if (losesWrites) {
+            onFailure.accept(new Failure<>(Cause.CONFLICT, message));
+          } else {
+            onNoLoss.run();
+          }
         });
   }
 
@@ -238,17 +260,12 @@ public final class ObjectImporter {
       ReplacedHistory replaced,
       Predicate<Position> isLost,
       Consumer<HistoryResult<Boolean>> callback) {
-    long endSequence = source.exportedPosition().sequence();
-    Predicate<Position> isExported =
-        position ->
-            position.equals(source.epochs().table().findSurvivingPosition(position, endSequence));
     Consumer<Boolean> onCompared =
         losesState -> {
           if (losesState) {
             callback.accept(new Success<>(true));
           } else {
-            ReplacedHistory.checkSalvageErasure(
-                store, target, source.erasureLimit(), isExported, callback);
+            checkSalvageErasure(source, target, callback);
           }
         };
     if (replaced.importRanges().isEmpty()) {
@@ -270,6 +287,35 @@ public final class ObjectImporter {
                   () -> !isSameImport(source, List.copyOf(records), true),
                   chain(callback, onCompared));
             }));
+  }
+
+  private void checkSalvageErasure(
+      Source source, Target target, Consumer<HistoryResult<Boolean>> callback) {
+    long endSequence = source.exportedPosition().sequence();
+    Predicate<Position> isExported =
+        position ->
+            position.equals(source.epochs().table().findSurvivingPosition(position, endSequence));
+    Runnable check =
+        () ->
+            ReplacedHistory.checkSalvageErasure(
+                store, target, source.erasureLimit(), isExported, callback);
+    if (target.status() instanceof HeadStatus.Damaged
+        || source.erasureLimit().equals(ErasureLimit.NONE)) {
+      check.run();
+      return;
+    }
+    if (salvagedKeys == null) {
+      salvagedKeys = new Pending<>();
+      new SalvageStore(store).listObjectKeys(salvagedKeys::complete);
+    }
+    salvagedKeys.await(
+        keys -> {
+          if (keys.contains(target.key())) {
+            check.run();
+          } else {
+            callback.accept(new Success<>(false));
+          }
+        });
   }
 
   private void createObject(

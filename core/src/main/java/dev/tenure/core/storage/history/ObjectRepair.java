@@ -56,6 +56,7 @@ public final class ObjectRepair {
   private final ObjectKey objectKey;
   private final @Nullable ObjectId id;
   private boolean hasIntactHead;
+  private List<String> lostPins = List.of();
 
   /** The defect of a history whose latest state is readable; null for any other. */
   private @Nullable String historyDefect;
@@ -76,6 +77,11 @@ public final class ObjectRepair {
 
   public void repairObject(boolean acceptsLoss, Consumer<HistoryResult<Result>> callback) {
     repeatOnConflict(1, acceptsLoss, callback);
+  }
+
+  /** Returns the names of the pins whose states the finished repair could not keep. */
+  public List<String> getLostPins() {
+    return lostPins;
   }
 
   /** A node that does not know of a damaged blob yet claims the head, and releases it again. */
@@ -117,6 +123,7 @@ public final class ObjectRepair {
       HeadStatus status, Consumer<HistoryResult<Result>> callback, Runnable next) {
     hasIntactHead = status instanceof HeadStatus.Intact;
     historyDefect = null;
+    lostPins = List.of();
     if (!hasIntactHead) {
       next.run();
       return;
@@ -241,7 +248,7 @@ public final class ObjectRepair {
       callback.accept(
           new Failure<>(
               HistoryResult.Cause.DAMAGED,
-              "has its latest state, but a gap in its history before %s; put the lost keys back, or give --accept-loss to delete the writes before the gap"
+              "has its latest state, but a gap in its history before %s; put the lost keys back, or give --accept-loss to delete the writes before the gap, and the pinned states that need them"
                   .formatted(SnapshotRef.getMark(plan.getChain().start()).position())));
     } else if (plan.isComplete()) {
       install.accept(plan.isDeleted() ? Outcome.DELETED : Outcome.REPAIRED);
@@ -262,7 +269,9 @@ public final class ObjectRepair {
       installHead(target, plan, tombstone.skipEpochsBelow(plan.getLostEpoch() + 1), callback);
       return;
     }
-    var copier = new ChainCopier(store, config, objectKey, target.baseRevision(), plan);
+    Manifest intactManifest = hasIntactHead ? target.getHead().manifest() : Manifest.EMPTY;
+    var copier =
+        new ChainCopier(store, config, objectKey, target.baseRevision(), plan, intactManifest);
     Runnable copyChain =
         () -> copier.copyChain(chain(callback, copy -> installCopy(target, plan, copy, callback)));
     Position end = plan.dropsRemainingHead() ? Position.START : plan.getChain().end();
@@ -276,6 +285,7 @@ public final class ObjectRepair {
       ChainCopier.Copy copy,
       Consumer<HistoryResult<Head>> callback) {
     ObjectState state = copy.state();
+    lostPins = copy.listLostPins();
     var content =
         new Head(
             target.baseRevision(),

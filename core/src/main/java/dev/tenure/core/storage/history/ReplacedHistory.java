@@ -67,7 +67,14 @@ public record ReplacedHistory(
               remains.isImported(last.epoch())
                   && SnapshotRef.getMark(start).sequence() == end.sequence()
                   && (end.sequence() > 0 || last.epoch() > ownEpoch);
-          boolean isFinished = last.epoch() <= ownEpoch || last.epoch() < chain.end().epoch();
+          // An import stores no snapshot, so one shows that an owner has run it.
+          boolean isFinished =
+              last.epoch() <= ownEpoch
+                  || last.epoch() < chain.end().epoch()
+                  || remains.getSnapshots().stream()
+                      .anyMatch(
+                          each ->
+                              !each.isEmpty() && each.mark().position().epoch() == last.epoch());
           List<HistoryRemains.Range> importRanges =
               chain.ranges().stream()
                   .filter(
@@ -90,9 +97,7 @@ public record ReplacedHistory(
       Consumer<HistoryResult<Boolean>> callback) {
     HeadWitness witness = target.status().witness();
     ErasureLimit limit = target.getHead().erasureLimit().mergeWith(witness.erasureLimit());
-    // Without a witness, a damaged head lacks erasures of its own, which newLimit rightly repeats.
-    boolean isLimitKnown = target.status() instanceof HeadStatus.Intact || witness.isFromHead();
-    if (!isLimitKnown || limit.includes(newLimit)) {
+    if (limit.includes(newLimit)) {
       callback.accept(new HistoryResult.Success<>(false));
       return;
     }

@@ -35,6 +35,10 @@ public record WakeUpPause(ObjectKey objectKey) {
         .createOrRepair(getKeyPrefix() + id, Json.encode(new Body(id)), _ -> onDone.run());
   }
 
+  public void deleteKey(BucketClient bucket, UUID id, Runnable onDone) {
+    bucket.delete(getKeyPrefix() + id, onDone);
+  }
+
   /** Also deletes the keys of interrupted commands. */
   public void deleteKeys(BucketClient bucket, Runnable onDone) {
     bucket.listAll(
