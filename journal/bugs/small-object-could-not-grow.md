@@ -9,7 +9,8 @@
   A small load that has outgrown an ordinary reservation is repeated as a small one first.
 - **The first fix was incomplete.** An independent test showed that reads of 53 objects of 50 KB used up the overdraft until the shortage ended, and that a load in steps of over 64 KiB got none.
   A load now returns its part when the state leaves memory, and such steps may take the first half.
+- **So was the second.** In an independent test, 56 objects wrote 50 KB each and left memory, and then no object of 1 KB loaded: only loads returned their overdraft.
+  Writes now return theirs too, up to the size of the state that leaves. Loads have a separate overdraft, because one resident object can still use up that of writes.
 - **Rejected.** A larger margin only moves the case. An assured share for small states would not help a node that many small objects have filled.
-- **Cost.** A node can exceed its budget by a further 128th. Deletions do not refill the overdraft, so a lasting excess still refuses growth in the end.
-- **Tests.** The two tests of `MemoryShortageTest` that end in `WhileOtherMemoryExceedsTheShareOfStates`, and `returnsTheOverdraftOfASmallObjectThatLeavesMemory`.
-- **Still open.** In an independent test, 56 objects wrote 50 KB each and left memory, and then no object of 1 KB loaded: only loads return their overdraft. No test shows it yet.
+- **Cost.** A node can exceed its budget by two further 128ths. Deletions do not refill the overdraft, so a lasting excess still refuses growth in the end.
+- **Tests.** The two tests of `MemoryShortageTest` that end in `WhileOtherMemoryExceedsTheShareOfStates`, and the three with `Overdraft` in their names.

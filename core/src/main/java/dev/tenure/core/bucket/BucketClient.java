@@ -50,6 +50,8 @@ public final class BucketClient {
   /** The backoffs between this many attempts add up to about a second. */
   private static final int MAX_GET_FAILURE_COUNT = 8;
 
+  private static final long OUTAGE_CHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   static final long NO_HEDGE = -1;
 
   /** Whether a slow attempt is worth a second request. */
@@ -306,16 +308,25 @@ public final class BucketClient {
     run(new Request(key, false, expectedBytes, NO_HEDGE), createGet(key), callback);
   }
 
-  /** Like {@link #get}, but reports the last of {@link #MAX_GET_FAILURE_COUNT} failures. */
+  /**
+   * Like {@link #get}, but reports the last of {@link #MAX_GET_FAILURE_COUNT} failures.
+   *
+   * @param failsInOutage whether to fail also while an outage of reads delays the next attempt,
+   *     which the limiter may do until its end
+   */
   public void tryGet(
       String key,
       long expectedBytes,
+      boolean failsInOutage,
       Consumer<Optional<Found>> onAnswer,
       Consumer<Failure> onFailure) {
     var operation =
         new Operation<>(
             new Request(key, false, expectedBytes, READ_HEDGE_NANOS), createGet(key), onAnswer);
     operation.onExhausted = onFailure;
+    if (failsInOutage) {
+      operation.scheduleOutageCheck(onFailure);
+    }
     operation.submitAttempt();
   }
 
@@ -473,6 +484,7 @@ public final class BucketClient {
     private int inFlightCount;
     private long backoffNanos = MIN_BACKOFF_NANOS;
     private @Nullable Consumer<Failure> onExhausted;
+    private Cancellable outageTimer = Cancellable.NONE;
     private boolean isDeletion;
     private int failureCount;
     private @Nullable Long firstRetryNanos;
@@ -491,6 +503,19 @@ public final class BucketClient {
         waitingOperations.add(this);
         limiter.submit(waitingTicket);
       }
+    }
+
+    void scheduleOutageCheck(Consumer<Failure> onOutage) {
+      Runnable checkOutage =
+          () -> {
+            if (inFlightCount == 0 && getReadProgress().isOutage()) {
+              cancel();
+              onOutage.accept(new Failure(0, "the bucket has an outage of reads"));
+            } else {
+              scheduleOutageCheck(onOutage);
+            }
+          };
+      outageTimer = scheduler.schedule(OUTAGE_CHECK_NANOS, checkOutage);
     }
 
     private RequestQueue selectQueue() {
@@ -525,6 +550,7 @@ public final class BucketClient {
     public void cancel() {
       done = true;
       timer.cancel();
+      outageTimer.cancel();
       if (waitingTicket != null) {
         limiter.cancel(waitingTicket);
         waitingOperations.remove(this);

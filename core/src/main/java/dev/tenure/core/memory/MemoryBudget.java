@@ -70,9 +70,8 @@ public final class MemoryBudget {
   private final AtomicLong allowanceGrantTotal = new AtomicLong();
   private final AtomicLong expectedCopyBytes = new AtomicLong();
   private final AtomicBoolean isOvercommitActive = new AtomicBoolean();
-
-  /** What {@link #tryOverdrawStates} has granted since the states last fitted in their share. */
-  private final AtomicLong stateOverdraftBytes = new AtomicLong();
+  private final StateOverdraft loadOverdraft;
+  private final StateOverdraft writeOverdraft;
 
   /**
    * The gauges and counters of the budget.
@@ -113,6 +112,8 @@ public final class MemoryBudget {
     var empty = new MemoryLedger(limitBytes, socketLimitBytes);
     this.ledger = new AtomicReference<>(empty);
     this.headroomBytes = empty.getHeadroomBytes();
+    this.loadOverdraft = new StateOverdraft(this, headroomBytes);
+    this.writeOverdraft = new StateOverdraft(this, headroomBytes);
     this.maxStateBytes = empty.getAvailableStateBytes() - 2 * headroomBytes - getLoadBufferBytes();
   }
 
@@ -164,8 +165,9 @@ public final class MemoryBudget {
   public void addBytes(MemoryPurpose purpose, long difference) {
     MemoryLedger updated =
         ledger.updateAndGet(current -> current.withAddedBytes(purpose, difference));
-    if (stateOverdraftBytes.get() > 0 && updated.getAvailableStateBytes() >= 0) {
-      stateOverdraftBytes.set(0);
+    if (updated.getAvailableStateBytes() >= 0) {
+      loadOverdraft.releaseBytes(Long.MAX_VALUE);
+      writeOverdraft.releaseBytes(Long.MAX_VALUE);
     }
     grantWaiters();
   }
@@ -253,28 +255,13 @@ public final class MemoryBudget {
         && newBytes <= maxStateBytes;
   }
 
-  /**
-   * Lets a small state of {@code stateBytes} grow although {@link #allowsGrowth} is false. Memory
-   * that cannot be refused may exceed the share of states by any amount, so this counts only its
-   * own grants, which are at most the headroom in one shortage. A step beyond {@link
-   * #getSmallBytes} leaves half of that to smaller ones.
-   */
-  public boolean tryOverdrawStates(long stateBytes, long addedBytes) {
-    if (!isSmall(MemoryPurpose.STATE, stateBytes + addedBytes)) {
-      return false;
-    }
-    long maxBytes = addedBytes > smallBytes ? headroomBytes / 2 : headroomBytes;
-    LongPredicate fits = grantedBytes -> grantedBytes + addedBytes <= maxBytes;
-    return fits.test(
-        stateOverdraftBytes.getAndUpdate(
-            grantedBytes -> fits.test(grantedBytes) ? grantedBytes + addedBytes : grantedBytes));
+  /** It is separate from {@link #getWriteOverdraft}, which a resident object can use up. */
+  public StateOverdraft getLoadOverdraft() {
+    return loadOverdraft;
   }
 
-  /** Returns grants of {@link #tryOverdrawStates} whose memory is free again. */
-  public void releaseStateOverdraft(long byteCount) {
-    if (byteCount > 0) {
-      stateOverdraftBytes.updateAndGet(grantedBytes -> Math.max(0, grantedBytes - byteCount));
-    }
+  public StateOverdraft getWriteOverdraft() {
+    return writeOverdraft;
   }
 
   /** Whether a connection may get a large state, which leaves half of the pool to others. */

@@ -39,9 +39,10 @@ public final class Reservation {
     return byteCount >= totalBytes;
   }
 
-  /** Grows a small state to {@code totalBytes} with {@link MemoryBudget#tryOverdrawStates}. */
+  /** Grows a small state to {@code totalBytes} with {@link MemoryBudget#getLoadOverdraft}. */
   public synchronized boolean tryOverdrawTo(long totalBytes) {
-    if (totalBytes > byteCount && budget.tryOverdrawStates(byteCount, totalBytes - byteCount)) {
+    if (totalBytes > byteCount
+        && budget.getLoadOverdraft().tryGrant(byteCount, totalBytes - byteCount)) {
       overdraftBytes += totalBytes - byteCount;
       resizeTo(totalBytes);
     }
@@ -62,7 +63,7 @@ public final class Reservation {
       byteCount = totalBytes;
     }
     if (byteCount == 0) {
-      budget.releaseStateOverdraft(takeOverdraftBytes());
+      budget.getLoadOverdraft().releaseBytes(takeOverdraftBytes());
     }
   }
 

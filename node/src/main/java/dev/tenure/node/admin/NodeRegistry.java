@@ -158,6 +158,7 @@ public final class NodeRegistry {
     bucket.tryGet(
         localNode.toKey(),
         0,
+        false,
         found -> {
           if (found.isPresent()) {
             isCheckingRegistration = false;

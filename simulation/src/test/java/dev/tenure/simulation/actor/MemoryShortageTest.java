@@ -407,6 +407,36 @@ class MemoryShortageTest {
     assertThat(fleet.post(FIRST, "fill a 20000").status()).isEqualTo(200);
   }
 
+  /** Together, the writes exceed the overdraft several times. */
+  @Test
+  void returnsTheOverdraftOfTheWritesOfAnObjectThatLeavesMemory() {
+    restartWithBudget(100_000_000);
+    reserveBudgetPercent(MemoryPurpose.UNTRACKED, 70);
+
+    for (int index = 0; index < 200; index++) {
+      Answer answer = fleet.post(new ObjectId("test", "" + index), "fill a 40000");
+      assertThat(answer.status()).as("write %d: %s", index, answer.body()).isEqualTo(200);
+      if (index % 15 == 14) {
+        fleet.runFor(Duration.ofMinutes(2));
+      }
+    }
+  }
+
+  @Test
+  void loadsASmallObjectAfterWritesHaveUsedUpTheirOverdraft() {
+    fleet.post(FIRST, "fill a 40000");
+    restartWithBudget(100_000_000);
+    reserveBudgetPercent(MemoryPurpose.UNTRACKED, 70);
+    for (SimulatedNode node : fleet.fleet.getNodes()) {
+      MemoryBudget budget = node.getCore().getContext().memory().getBudget();
+      while (budget.getWriteOverdraft().tryGrant(0, 1000)) {}
+    }
+
+    Answer answer = fleet.get(FIRST, "count-connections");
+
+    assertThat(answer.status()).as(answer.body()).isEqualTo(200);
+  }
+
   @Test
   void passesOnAnObjectWhoseStateFitsButWhoseLoadDoesNot() {
     restartWithBudget(400_000_000);

@@ -3,10 +3,14 @@ package dev.tenure.simulation.actor;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.api.Position;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
+import dev.tenure.core.object.ownership.OwnedObject;
 import dev.tenure.core.storage.history.HistoryPoint;
+import dev.tenure.core.storage.history.HistoryResult;
+import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketFaults;
 import dev.tenure.testing.ExpectedFailure;
@@ -80,15 +84,7 @@ class RestoreAvailabilityTest {
   @CsvSource({"ERROR, 40, a=1", "ERROR, 120, a=2", "HANG, 300, a=2"})
   void holdsNoMemoryForAReadThatAnOutageInterrupts(
       BucketFaults.Outage outage, int outageSeconds, String expectedState) {
-    var point = new HistoryPoint.AtPosition(objects.post(FIRST, "fill b 2000000").position());
-    objects.post(FIRST, "remove b;put a 2");
-    // The object leaves memory, so its history is only in the bucket.
-    objects.runFor(Duration.ofMinutes(2));
-    SimulatedNode owner = objects.findOwner(FIRST);
-    MemoryBudget budget = owner.getCore().getContext().memory().getBudget();
-    owner.submitCommand(FIRST, new ObjectCommand.Restore(point), _ -> {});
-    objects.waitUntil(
-        "the restore has reserved memory", () -> budget.getUsedBytes(MemoryPurpose.HISTORY) > 0);
+    MemoryBudget budget = startRestoreFromBucket();
 
     setOutage(outage);
     objects.runFor(Duration.ofSeconds(outageSeconds));
@@ -98,6 +94,73 @@ class RestoreAvailabilityTest {
     objects.runFor(Duration.ofSeconds(30));
     assertThat(objects.post(FIRST, "remove b;get").body()).isEqualTo(expectedState);
     assertThat(budget.getUsedBytes(MemoryPurpose.HISTORY)).isZero();
+  }
+
+  @Test
+  void doesNotRepeatTheReadOfARestoreThatHasTimedOut() {
+    MemoryBudget budget = startRestoreFromBucket();
+    setOutage(BucketFaults.Outage.ERROR);
+    objects.runFor(Duration.ofMinutes(2));
+
+    setOutage(BucketFaults.Outage.NONE);
+
+    for (int millis = 0; millis < 10_000; millis++) {
+      objects.runFor(Duration.ofMillis(1));
+      assertThat(budget.getUsedBytes(MemoryPurpose.HISTORY)).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ERROR, 0, 20", "ERROR, 20, 10", "HANG, 0, 300"})
+  void holdsNoMemoryForAReadOfRecordsInAnOutage(
+      BucketFaults.Outage outage, int earlierOutageSeconds, int outageSeconds) {
+    moveHistoryToBucket();
+    SimulatedNode owner = objects.findOwner(FIRST);
+    MemoryBudget budget = owner.getCore().getContext().memory().getBudget();
+    // The socket keeps the object on its owner.
+    objects.connect(FIRST, "client");
+    OwnedObject object =
+        owner.getCore().getShard(FIRST).getObjectHost().findResident(FIRST).getOwned();
+    var results = new ArrayList<HistoryResult<List<WriteRecord>>>();
+    setOutage(outage);
+    if (earlierOutageSeconds > 0) {
+      // After its failures, the limiter sends only about one read a second.
+      owner.getLoop(FIRST).runTask(() -> object.readRecords(0, 1, _ -> {}));
+      objects.runFor(Duration.ofSeconds(earlierOutageSeconds));
+    }
+
+    owner.getLoop(FIRST).runTask(() -> object.readRecords(0, 8 << 20, results::add));
+    assertThat(budget.getUsedBytes(MemoryPurpose.HISTORY)).isPositive();
+    objects.runFor(Duration.ofSeconds(outageSeconds));
+
+    assertThat(budget.getUsedBytes(MemoryPurpose.HISTORY)).isZero();
+    assertThat(results).isEmpty();
+    setOutage(BucketFaults.Outage.NONE);
+    objects.runFor(Duration.ofSeconds(30));
+    assertThat(results).hasSize(1);
+    assertThat(((HistoryResult.Success<List<WriteRecord>>) results.getFirst()).value())
+        .extracting(record -> record.position().sequence())
+        .startsWith(1L, 2L, 3L);
+    assertThat(budget.getUsedBytes(MemoryPurpose.HISTORY)).isZero();
+  }
+
+  /** Returns the position of a large state. The object leaves memory after a later write. */
+  private Position moveHistoryToBucket() {
+    Position position = objects.post(FIRST, "fill b 2000000").position();
+    objects.post(FIRST, "remove b;put a 2");
+    objects.runFor(Duration.ofMinutes(2));
+    return position;
+  }
+
+  /** Returns the owner's budget once the restore has reserved memory from it. */
+  private MemoryBudget startRestoreFromBucket() {
+    var point = new HistoryPoint.AtPosition(moveHistoryToBucket());
+    SimulatedNode owner = objects.findOwner(FIRST);
+    MemoryBudget budget = owner.getCore().getContext().memory().getBudget();
+    owner.submitCommand(FIRST, new ObjectCommand.Restore(point), _ -> {});
+    objects.waitUntil(
+        "the restore has reserved memory", () -> budget.getUsedBytes(MemoryPurpose.HISTORY) > 0);
+    return budget;
   }
 
   private void setOutage(BucketFaults.Outage outage) {

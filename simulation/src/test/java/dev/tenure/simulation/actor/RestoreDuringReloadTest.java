@@ -42,7 +42,7 @@ class RestoreDuringReloadTest {
     reservation.resizeTo(
         (budget.getCapacityBytes(MemoryPurpose.LOAD) + budget.getLimitBytes()) / 2);
     // The state is small, so it would otherwise load from the overdraft.
-    while (budget.tryOverdrawStates(0, budget.getSmallBytes())) {}
+    while (budget.getLoadOverdraft().tryGrant(0, budget.getSmallBytes())) {}
     var answers = objects.submit(FIRST, "GET", "get", null, null);
     objects.runFor(Duration.ofSeconds(1));
     assertThat(answers).as("the reload waits for memory").isEmpty();

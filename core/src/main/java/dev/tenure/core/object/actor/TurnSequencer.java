@@ -191,6 +191,7 @@ final class TurnSequencer implements ObjectTurn.Listener {
       detachedTurnsLeft = FAST_TURNS_TO_RETURN;
     }
     lastTurnNanos = host.getScheduler().getMonotonicNanos();
+    actor.getOwned().addWriteOverdraft(completed.takeOverdraftBytes());
     TurnOutput output = completed.getOutput();
     long queuedBytes = mailbox.getByteCount();
     mailbox.putBack(completed.getItems(), completed.getStartedCount());

@@ -77,7 +77,9 @@ final class RestoreCommands<R extends ResidentObject> {
     Runnable read =
         () ->
             object.readState(
-                point, result -> checkState(object, point, result, deadline, callback));
+                point,
+                () -> router.isExpired(deadline.getAsLong()),
+                result -> checkState(object, point, result, deadline, callback));
     if (!object.getLog().isBucketFailing()) {
       read.run();
       return;

@@ -42,6 +42,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -238,6 +239,11 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
   }
 
   @Override
+  public void addWriteOverdraft(long byteCount) {
+    memory.addWriteOverdraft(byteCount);
+  }
+
+  @Override
   public int getRecentTakeoverCount() {
     return getClaim().takeovers().getRecentCount(host.scheduler().getWallMillis());
   }
@@ -309,7 +315,15 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
 
   @Override
   public void readState(HistoryPoint point, Consumer<HistoryResult<RestoredState>> callback) {
-    reader.readState(point, callback);
+    readState(point, () -> false, callback);
+  }
+
+  /** Once {@code isExpired} is true, a read that has met an unreadable blob is not repeated. */
+  public void readState(
+      HistoryPoint point,
+      BooleanSupplier isExpired,
+      Consumer<HistoryResult<RestoredState>> callback) {
+    reader.readState(point, isExpired, callback);
   }
 
   @Override

@@ -13,7 +13,7 @@ import dev.tenure.core.storage.history.LoadLimit;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.wire.HostError;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +32,6 @@ public final class LoadMemory {
    */
   private static final int OVERHEAD_DIVISOR = 128;
 
-  /** Separates two builds if a blob's size can be read but its body cannot. */
-  private static final long REBUILD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
   private final HostContext<?> host;
   private final MemoryBudget budget;
   private final ObjectId objectId;
@@ -51,6 +48,7 @@ public final class LoadMemory {
   private boolean waitsForUnreadableBlobs;
   private @Nullable String unreadableKey;
   private boolean isUrgent = true;
+  private BooleanSupplier isExpired = () -> false;
   private Runnable onUrgent = () -> {};
 
   /** Builds a state with {@code store}, whose {@link LoadLimit} reserves as the state grows. */
@@ -79,6 +77,11 @@ public final class LoadMemory {
   /** Makes a build wait for an unreadable blob without its memory, and then start again. */
   void releaseWhileBlobsAreUnreadable() {
     waitsForUnreadableBlobs = true;
+  }
+
+  /** Makes a build fail instead of starting again once {@code condition} is true. */
+  void setExpiryCondition(BooleanSupplier condition) {
+    isExpired = condition;
   }
 
   /** Tells whether a write or a request waits for the state, which is the default. */
@@ -175,6 +178,12 @@ public final class LoadMemory {
       long maxBytes,
       Builder builder,
       Consumer<HistoryResult<ObjectState>> callback) {
+    if (unreadableKey != null && isExpired.getAsBoolean()) {
+      callback.accept(
+          new HistoryResult.Failure<>(
+              HistoryResult.Cause.UNREADABLE, "timed out reading bucket object " + unreadableKey));
+      return;
+    }
     long bufferBytes = getBufferBytes(budget, maxBytes);
     if (reservation.getByteCount() > 0) {
       rollForward(builder, callback);
@@ -194,7 +203,9 @@ public final class LoadMemory {
               && !isClosed
               && result instanceof HistoryResult.Failure<?> failure
               && failure.cause() == HistoryResult.Cause.UNREADABLE) {
-            waitForUnreadableBlob(() -> buildState(minBytes, maxBytes, builder, callback));
+            store.waitForBlob(
+                Objects.requireNonNull(unreadableKey),
+                () -> buildState(minBytes, maxBytes, builder, callback));
           } else if (exceededBytes == 0 || isClosed) {
             callback.accept(result);
           } else {
@@ -278,15 +289,6 @@ public final class LoadMemory {
         && (reservation.tryGrowTo(heapBytes) || reservation.tryOverdrawTo(heapBytes));
   }
 
-  /** Reads only the size of the blob, because no memory is reserved for its body. */
-  private void waitForUnreadableBlob(Runnable rebuild) {
-    Runnable onAnswer = () -> host.scheduler().schedule(REBUILD_DELAY_NANOS, rebuild);
-    store
-        .getBucket()
-        .getBounded(
-            Objects.requireNonNull(unreadableKey), 0, 0, _ -> onAnswer.run(), _ -> onAnswer.run());
-  }
-
   private boolean isLoadable(long stateBytes) {
     return purpose == MemoryPurpose.LOAD && stateBytes <= budget.getMaxLoadableBytes();
   }
@@ -344,6 +346,7 @@ public final class LoadMemory {
               return !isClosed && exceededBytes == 0;
             },
             failsOnUnreadableBlobs || waitsForUnreadableBlobs ? this::probeBucket : null,
+            purpose != MemoryPurpose.LOAD,
             key -> unreadableKey = key);
     builder.buildState(
         store.withLoadLimit(limit),

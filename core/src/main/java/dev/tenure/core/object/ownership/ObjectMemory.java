@@ -35,7 +35,8 @@ final class ObjectMemory {
   private final MemoryAccount account;
   private final Totals totals;
   private long stateBytes;
-  private long overdraftBytes;
+  private long loadOverdraftBytes;
+  private long writeOverdraftBytes;
   private long otherBytes = FIXED_BYTES;
   private long recordBytes;
   private long countedBytes;
@@ -52,7 +53,7 @@ final class ObjectMemory {
 
   /** Takes over the reservation of a state that has been loaded. */
   void adoptState(Reservation reservation) {
-    overdraftBytes += reservation.takeOverdraftBytes();
+    loadOverdraftBytes += reservation.takeOverdraftBytes();
     stateBytes = reservation.transferTo(MemoryPurpose.STATE);
     countedBytes += stateBytes;
     totals.byteCount += stateBytes;
@@ -71,6 +72,10 @@ final class ObjectMemory {
     }
   }
 
+  void addWriteOverdraft(long byteCount) {
+    writeOverdraftBytes += byteCount;
+  }
+
   /** Counts what {@code snapshot} does not share with the state, until the result is run. */
   Runnable retainSnapshot(Optional<StateSnapshot> snapshot) {
     long heapBytes = snapshot.map(StateSnapshot::getHeapBytes).orElse(0L);
@@ -82,6 +87,7 @@ final class ObjectMemory {
   }
 
   void dropState() {
+    releaseWriteOverdraft();
     supersededBytes += stateBytes;
     stateBytes = 0;
     setHasState(false);
@@ -118,16 +124,24 @@ final class ObjectMemory {
   }
 
   void release() {
+    releaseWriteOverdraft();
     setRecordBytes(0);
     isReleased = true;
     setHasState(false);
     updateBudget();
   }
 
+  /** The grants may be from an earlier shortage, for values that have been deleted since. */
+  private void releaseWriteOverdraft() {
+    long freedBytes = Math.min(writeOverdraftBytes, getByteCount());
+    account.getBudget().getWriteOverdraft().releaseBytes(freedBytes);
+    writeOverdraftBytes = 0;
+  }
+
   private void setHasState(boolean newHasState) {
     if (!newHasState) {
-      account.getBudget().releaseStateOverdraft(overdraftBytes);
-      overdraftBytes = 0;
+      account.getBudget().getLoadOverdraft().releaseBytes(loadOverdraftBytes);
+      loadOverdraftBytes = 0;
     }
     totals.stateCount += Boolean.compare(newHasState, hasState);
     hasState = newHasState;

@@ -55,6 +55,9 @@ public interface OwnedObject {
    */
   long getSupersededBytes();
 
+  /** Takes over a turn's grants of the write overdraft, until the state leaves memory. */
+  void addWriteOverdraft(long byteCount);
+
   /** Returns how many owners in a row, lately, ended without releasing the object. */
   int getRecentTakeoverCount();
 

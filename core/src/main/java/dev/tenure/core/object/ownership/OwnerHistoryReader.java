@@ -10,13 +10,17 @@ import dev.tenure.core.storage.history.HistoryReader;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.core.storage.history.HistoryStore;
+import dev.tenure.core.storage.history.LoadLimit;
 import dev.tenure.core.storage.history.LostWrites;
 import dev.tenure.core.storage.history.RestoredState;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.WriteRecord;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,6 +71,24 @@ record OwnerHistoryReader(
                 checkpointer.getHistory().estimateBytesAfter(afterSequence) - 2 * chunkBytes,
                 maxBytes)
             + 2 * chunkBytes;
+    HistoryStore store = ownership.getHost().urgentStore();
+    var unreadableKey = new AtomicReference<String>();
+    var limit =
+        new LoadLimit(
+            LoadLimit.DEFAULT.windowBytes(), _ -> true, Runnable::run, true, unreadableKey::set);
+    var reader = new HistoryReader(store.withLoadLimit(limit));
+    Consumer<HistoryResult<List<WriteRecord>>> onResult =
+        result -> {
+          if (result instanceof Failure<?> failure
+              && failure.cause() == HistoryResult.Cause.UNREADABLE) {
+            // An outage can last for any time, so the read waits without its memory.
+            store.waitForBlob(
+                Objects.requireNonNull(unreadableKey.get()),
+                () -> readRecords(afterSequence, maxBytes, callback));
+          } else {
+            callback.accept(result);
+          }
+        };
     ownership
         .getHost()
         .node()
@@ -77,23 +99,26 @@ record OwnerHistoryReader(
             2 * readBytes,
             reservation ->
                 this.<List<WriteRecord>>read(
-                    (history, next) ->
-                        createReader().readRecords(history, afterSequence, maxBytes, next),
+                    (history, next) -> reader.readRecords(history, afterSequence, maxBytes, next),
                     result -> {
-                      callback.accept(result);
+                      onResult.accept(result);
                       reservation.release();
                     }),
             error ->
                 callback.accept(new Failure<>(HistoryResult.Cause.NO_MEMORY, error.message())));
   }
 
-  void readState(HistoryPoint point, Consumer<HistoryResult<RestoredState>> callback) {
+  void readState(
+      HistoryPoint point,
+      BooleanSupplier isExpired,
+      Consumer<HistoryResult<RestoredState>> callback) {
     if (failIfDeleted(callback)) {
       return;
     }
     var memory =
         new LoadMemory(ownership.getHost(), getObjectId(), checkpointer.getHistoryPurpose());
     memory.releaseWhileBlobsAreUnreadable();
+    memory.setExpiryCondition(isExpired);
     this.<ObjectState>read(
         (history, next) -> memory.buildStateAt(history, point, next),
         HistoryResult.chain(

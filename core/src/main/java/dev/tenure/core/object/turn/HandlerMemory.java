@@ -57,6 +57,7 @@ public final class HandlerMemory {
   private long outputBytes;
   private long writtenBytes;
   private int writeCount;
+  private long overdraftBytes;
 
   /** The smallest size to which the state could not grow in the current shortage, or 0. */
   private long refusedStateBytes;
@@ -332,9 +333,20 @@ public final class HandlerMemory {
   }
 
   private boolean tryOverdraw(long addedBytes) {
-    return !isOverMemoryLimit
-        && writtenBytes + addedBytes <= budget.getSmallBytes()
-        && budget.tryOverdrawStates(state.getHeapBytes(), addedBytes + ENTRY_OVERHEAD_BYTES);
+    long byteCount = addedBytes + ENTRY_OVERHEAD_BYTES;
+    boolean isGranted =
+        !isOverMemoryLimit
+            && writtenBytes + addedBytes <= budget.getSmallBytes()
+            && budget.getWriteOverdraft().tryGrant(state.getHeapBytes(), byteCount);
+    overdraftBytes += isGranted ? byteCount : 0;
+    return isGranted;
+  }
+
+  /** Passes the grants of the write overdraft to the caller. Thread: the shard, between turns. */
+  long takeOverdraftBytes() {
+    long takenBytes = overdraftBytes;
+    overdraftBytes = 0;
+    return takenBytes;
   }
 
   void checkConnectionGrowth(long oldBytes, long newBytes) {

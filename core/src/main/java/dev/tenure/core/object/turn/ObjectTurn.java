@@ -240,6 +240,10 @@ public final class ObjectTurn implements Turn {
     return runtime.getMemory().takeReleaseTask();
   }
 
+  public long takeOverdraftBytes() {
+    return runtime.getMemory().takeOverdraftBytes();
+  }
+
   public TurnOutput getOutput() {
     return output;
   }

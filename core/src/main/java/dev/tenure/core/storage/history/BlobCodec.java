@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * The stored forms of chunks, index pages and snapshot parts. Each names its object and its own id,
@@ -95,14 +96,14 @@ final class BlobCodec {
       SnapshotRef snapshot,
       int partIndex,
       byte[] stored,
-      SnapshotDecoder decoder) {
+      Supplier<SnapshotDecoder> decoder) {
     String key = HistoryKeys.getPartKey(objectKey, snapshot.id(), partIndex);
     ByteReader part = unwrapPart(objectKey, snapshot.id(), partIndex, stored);
     return () -> {
       try {
-        decoder.addPart(part);
+        decoder.get().addPart(part);
         if (partIndex == snapshot.partCount() - 1) {
-          decoder.checkPosition(snapshot.mark().position());
+          decoder.get().checkPosition(snapshot.mark().position());
         }
       } catch (MalformedDataException e) {
         throw addKeyToMessage(PART, key, e);

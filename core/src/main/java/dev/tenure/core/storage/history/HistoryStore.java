@@ -24,6 +24,7 @@ import dev.tenure.wire.MalformedDataException;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -58,6 +59,9 @@ public final class HistoryStore {
    * For each shard. Few, so that a backlog leaves the network and the processors to live writes.
    */
   private static final int MAX_BACKLOG_UPLOADS = 2;
+
+  /** Separates two reads if a blob's size can be read but its body cannot. */
+  private static final long REREAD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final TaskLimiter backlogLimiter = new TaskLimiter(MAX_BACKLOG_UPLOADS);
   private final MemoryAccount memory;
@@ -240,6 +244,12 @@ public final class HistoryStore {
                     .orElse(Head.ABSENT.revision())));
   }
 
+  /** Waits until the bucket answers for {@code key}. It reads no body, so it needs no memory. */
+  public void waitForBlob(String key, Runnable onReadable) {
+    Runnable onAnswer = () -> scheduler.schedule(REREAD_DELAY_NANOS, onReadable);
+    bucket.getBounded(key, 0, 0, _ -> onAnswer.run(), _ -> onAnswer.run());
+  }
+
   /** Runs {@code work} off the loop, and reports malformed data as a failure. */
   public <T> void compute(Supplier<T> work, Consumer<HistoryResult<T>> callback) {
     this.<HistoryResult<T>>runOffLoop(
@@ -300,7 +310,7 @@ public final class HistoryStore {
       ObjectKey objectKey,
       SnapshotRef snapshot,
       int partIndex,
-      SnapshotDecoder decoder,
+      Supplier<SnapshotDecoder> decoder,
       Consumer<HistoryResult<Runnable>> callback) {
     readBlob(
         HistoryKeys.getPartKey(objectKey, snapshot.id(), partIndex),
@@ -389,11 +399,15 @@ public final class HistoryStore {
                       .formatted(key, failure.status(), failure.reason())));
         };
     // The probe waits out an outage of the whole bucket.
+    boolean failsInOutage = loadLimit.failsInOutage();
     bucket.tryGet(
         key,
         expectedBytes,
+        failsInOutage,
         onAnswer,
-        _ -> probe.accept(() -> bucket.tryGet(key, expectedBytes, onAnswer, onUnreadable)));
+        _ ->
+            probe.accept(
+                () -> bucket.tryGet(key, expectedBytes, failsInOutage, onAnswer, onUnreadable)));
   }
 
   private static StoredHead decodeHead(ObjectKey objectKey, Found found) {

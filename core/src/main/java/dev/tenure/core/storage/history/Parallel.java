@@ -79,6 +79,9 @@ public final class Parallel<I, T> {
   }
 
   private void handleResult(int index, HistoryResult<T> result) {
+    if (finished) {
+      return;
+    }
     switch (result) {
       case Success<T>(T value) -> {
         valuesByIndex.put(index, value);
@@ -91,6 +94,8 @@ public final class Parallel<I, T> {
   private void finish(HistoryResult<List<T>> result) {
     if (!finished) {
       finished = true;
+      // After a failure, the operations that are still in progress keep this reachable.
+      valuesByIndex.clear();
       callback.accept(result);
     }
   }

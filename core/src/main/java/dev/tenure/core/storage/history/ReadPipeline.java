@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches inputs in parallel and applies them in order, off the loop. An input is dropped once it
@@ -36,7 +37,8 @@ public final class ReadPipeline {
   private int appliedCount;
   private long windowBytes;
   private boolean isBusy;
-  private boolean hasFailed;
+  private boolean isApplying;
+  private @Nullable Failure<Integer> failure;
 
   private ReadPipeline(
       HistoryStore store,
@@ -50,7 +52,8 @@ public final class ReadPipeline {
   }
 
   /**
-   * Reports the number of steps once all are applied, or the first failure.
+   * Reports the number of steps once all are applied, or the first failure. No task runs during or
+   * after that report.
    *
    * @param heapBytes returns the size of what the steps have built
    */
@@ -67,8 +70,7 @@ public final class ReadPipeline {
       windowBytes -= steps.get(appliedCount++).byteCount;
     }
     if (!store.getLoadLimit().admitsHeapBytes().test(heapBytes.getAsLong())) {
-      hasFailed = true;
-      callback.accept(
+      handleFailure(
           new Failure<>(HistoryResult.Cause.NO_MEMORY, "the state exceeds its reservation"));
       return;
     }
@@ -105,6 +107,7 @@ public final class ReadPipeline {
       tasks.add(Objects.requireNonNull(fetchedTasks.remove(appliedCount + tasks.size())));
     }
     int newAppliedCount = appliedCount + tasks.size();
+    isApplying = true;
     store.compute(
         () -> {
           while (!tasks.isEmpty()) {
@@ -112,20 +115,33 @@ public final class ReadPipeline {
           }
           return newAppliedCount;
         },
-        createHandler(this::advanceWindow));
+        result -> {
+          isApplying = false;
+          if (failure != null) {
+            callback.accept(failure);
+          } else {
+            createHandler(this::advanceWindow).accept(result);
+          }
+        });
+  }
+
+  private void handleFailure(Failure<Integer> first) {
+    failure = first;
+    // The fetches that are still in progress keep this pipeline reachable.
+    fetchedTasks.clear();
+    if (!isApplying) {
+      callback.accept(first);
+    }
   }
 
   private <T> Consumer<HistoryResult<T>> createHandler(Consumer<T> onSuccess) {
     return result -> {
-      if (hasFailed) {
+      if (failure != null) {
         return;
       }
       switch (result) {
         case Success<T>(T value) -> onSuccess.accept(value);
-        case Failure<T> failure -> {
-          hasFailed = true;
-          callback.accept(failure.retype());
-        }
+        case Failure<T> first -> handleFailure(first.retype());
       }
     };
   }

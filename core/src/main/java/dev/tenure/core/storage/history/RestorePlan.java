@@ -92,7 +92,14 @@ final class RestorePlan {
         store,
         steps,
         () -> state.getHeapBytes() + decoder.getHeapBytes(),
-        chain(callback, _ -> callback.accept(new Success<>(state))));
+        chain(
+            (HistoryResult<ObjectState> failure) -> {
+              // The reservation ends now, while reads that hang keep this plan reachable.
+              state = new ObjectState();
+              decoder = new SnapshotDecoder();
+              callback.accept(failure);
+            },
+            _ -> callback.accept(new Success<>(state))));
   }
 
   /** Returns the steps that pass the parts of {@code snapshot} to {@code decoder}. */
@@ -108,7 +115,7 @@ final class RestorePlan {
         parts.add(
             new Step(
                 layer.layerBytes() / layer.partCount(),
-                onTask -> store.readPart(objectKey, layer, partIndex, decoder.get(), onTask)));
+                onTask -> store.readPart(objectKey, layer, partIndex, decoder, onTask)));
       }
     }
     return parts;

@@ -78,7 +78,7 @@ public final class ManualScheduler implements Scheduler {
 
   @Override
   public <T> void runInBackground(Supplier<T> work, Consumer<T> onResult) {
-    throw new UnsupportedOperationException();
+    defer(() -> onResult.accept(work.get()));
   }
 
   @Override

@@ -141,7 +141,7 @@ class HistoryFormatTest {
         new Format(
             "TNSN",
             BlobCodec.encodePart(KEY, BLOB_ID, 0, encoder),
-            stored -> BlobCodec.decodePart(KEY, snapshot, 0, stored, new SnapshotDecoder()).run()));
+            stored -> BlobCodec.decodePart(KEY, snapshot, 0, stored, SnapshotDecoder::new).run()));
   }
 
   private static Head createHead() {

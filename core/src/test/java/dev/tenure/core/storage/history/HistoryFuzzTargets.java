@@ -49,7 +49,7 @@ public final class HistoryFuzzTargets {
             BlobCodec.encodePart(KEY, BLOB_ID, 0, sample.createEncoder(Long.MAX_VALUE)),
             stored -> {
               var decoder = new SnapshotDecoder();
-              BlobCodec.decodePart(KEY, snapshot, 0, stored, decoder).run();
+              BlobCodec.decodePart(KEY, snapshot, 0, stored, () -> decoder).run();
               Samples.useState(new ObjectState(decoder.getSnapshot()));
             }));
   }
