@@ -6,6 +6,7 @@ import static dev.tenure.simulation.actor.ObjectFleet.toBytes;
 import static dev.tenure.simulation.actor.ObjectFleet.toText;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.tenure.api.ObjectContext;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Request;
@@ -14,12 +15,16 @@ import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.simulation.port.SimulatedProcess;
 import dev.tenure.testing.ExpectedFailure;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Instances with waiting continuations, on nodes whose budget is used up. */
 class AllowanceTest {
@@ -38,6 +43,7 @@ class AllowanceTest {
   private int callerInstanceCount;
   private int earlierWaiterCount;
   private Duration reserveHoldTime = Duration.ZERO;
+  private Consumer<Caller> blockedAction = Caller::writeLargeValue;
 
   private final class Caller extends ScriptedObject {
     Caller(ObjectContext context) {
@@ -67,7 +73,7 @@ class AllowanceTest {
                     ownerBudget.getAllowanceBytes(),
                     _ -> releaseAllowanceLater());
           }
-          writeLargeValue();
+          blockedAction.accept(this);
         }
         case "block" -> {
           boolean hadAllowance = ownerBudget.getUsedBytes(MemoryPurpose.ALLOWANCE) > 0;
@@ -108,6 +114,18 @@ class AllowanceTest {
       runScript(toBytes(LARGE_WRITE), null);
       for (MemoryBudget budget : budgets) {
         peakWriteBytes = Math.max(peakWriteBytes, budget.getUsedBytes(MemoryPurpose.WRITE));
+      }
+    }
+
+    private void passValue(String method, byte[] value) {
+      switch (method) {
+        case "put" -> context.getStorage().put("a", value);
+        case "append" -> context.getStorage().append("a", value);
+        case "broadcast" -> context.broadcast(value);
+        case "send" -> context.send(new ObjectId("test", "receiver"), value);
+        case "call" -> context.call(SECOND, value).whenDone(_ -> {}, _ -> {});
+        case "socket" -> context.getConnections().iterator().next().send(value);
+        default -> throw new IllegalArgumentException(method);
       }
     }
 
@@ -199,6 +217,28 @@ class AllowanceTest {
     assertThat(countAfterBlockedWrite(Duration.ofSeconds(12)))
         .as("the count of the instance with the continuation")
         .isEqualTo("2");
+  }
+
+  /** Any number of handlers can wait, so their copies would fill the heap. */
+  @ParameterizedTest
+  @ValueSource(strings = {"put", "append", "broadcast", "send", "call", "socket"})
+  void copiesAnArgumentOnlyAfterTheWaitForTheAllowance(String method) {
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    var value = new byte[4_000_000];
+    var allocatedBytes = new ArrayList<Long>();
+    fleet.connect(FIRST, "client");
+    blockedAction =
+        caller -> {
+          long startBytes = threads.getCurrentThreadAllocatedBytes();
+          // The simulation runs this on the same thread, during the wait.
+          fleet.world.schedule(
+              0, () -> allocatedBytes.add(threads.getCurrentThreadAllocatedBytes() - startBytes));
+          caller.passValue(method, value);
+        };
+
+    assertThat(countAfterBlockedWrite(Duration.ofSeconds(1))).isEqualTo("2");
+
+    assertThat(allocatedBytes.getFirst()).isLessThan(value.length);
   }
 
   /** Only the turns that follow the waiting handler can free those replies. */

@@ -21,6 +21,7 @@ record CallWork(Exchange exchange, ObjectId caller, boolean isReadOnly, byte[] p
   static Pending<byte[]> startCall(ObjectRuntime runtime, ObjectId target, byte[] payload) {
     HandlerTransaction transaction = runtime.getTransaction();
     boolean isReadOnly = transaction.isReadOnly();
+    transaction.reserveOutput(payload.length);
     var writer = new ByteWriter().writeString(runtime.getObjectId().toString());
     writer.writeBoolean(isReadOnly).writeBytes(payload);
     var call = new Invocation.Call(OPERATION, writer.toByteArray(), isReadOnly);

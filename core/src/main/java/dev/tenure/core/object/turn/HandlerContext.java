@@ -229,7 +229,8 @@ public final class HandlerContext implements ObjectContext {
   }
 
   private void broadcast(byte[] payload, BiConsumer<SessionTable, byte[]> sender) {
-    byte[] copy = checkMessage(payload).clone();
+    runtime.getTransaction().reserveOutput(checkMessage(payload).length);
+    byte[] copy = payload.clone();
     runtime
         .getTransaction()
         .addOutput(actor -> sender.accept(actor.getSessions(), copy), copy.length);
@@ -246,6 +247,7 @@ public final class HandlerContext implements ObjectContext {
     checkHostTables();
     // The outbox keeps a second copy.
     runtime.getMemory().checkGrowth(2L * entry.payload().length);
+    runtime.getTransaction().reserveWrite(entry.payload().length);
     byte[] encoded = entry.encode();
     runtime
         .getTransaction()

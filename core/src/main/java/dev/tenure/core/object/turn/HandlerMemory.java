@@ -199,32 +199,43 @@ public final class HandlerMemory {
 
   /** Counts a message or a response, which outlives the handler. */
   void addOutput(long byteCount) {
+    reserveOutput(byteCount);
     outputBytes += MemoryBudget.getArrayBytes(byteCount);
-    if (outputBytes > unreservedBytes && !tryGrow(getHandlerReservation(), outputBytes)) {
-      long expectedBytes =
-          coveredScratchBytes + (outputBytes > 2 * byteCount ? 4 : 1) * outputBytes;
+  }
+
+  /** Reserves what {@link #addOutput} will count, which may wait for the allowance. */
+  void reserveOutput(long byteCount) {
+    long totalBytes = outputBytes + MemoryBudget.getArrayBytes(byteCount);
+    if (totalBytes > unreservedBytes && !tryGrow(getHandlerReservation(), totalBytes)) {
+      long expectedBytes = coveredScratchBytes + (totalBytes > 2 * byteCount ? 4 : 1) * totalBytes;
       throw recordShortage(
           MemoryPurpose.HANDLER,
           Math.max(
-              outputBytes,
+              totalBytes,
               Math.min(expectedBytes, budget.getAttainableBytes(MemoryPurpose.HANDLER))));
     }
   }
 
   void addWrite(long byteCount) {
+    reserveWrite(byteCount);
     writtenBytes += byteCount;
     writeCount++;
-    if (writtenBytes <= unreservedBytes) {
+  }
+
+  /** Reserves what {@link #addWrite} will count, which may wait for the allowance. */
+  void reserveWrite(long byteCount) {
+    long totalBytes = writtenBytes + byteCount;
+    if (totalBytes <= unreservedBytes) {
       return;
     }
     if (writeReservation == null) {
       writeReservation = new Reservation(budget, MemoryPurpose.WRITE);
     }
     long stepBytes = allowance != null ? unreservedBytes : budget.getSmallBytes();
-    long neededBytes = WRITE_COPY_COUNT * Math.ceilDiv(writtenBytes, stepBytes) * stepBytes;
+    long neededBytes = WRITE_COPY_COUNT * Math.ceilDiv(totalBytes, stepBytes) * stepBytes;
     if (!tryGrow(writeReservation, neededBytes)) {
       // A transaction of several large writes may go on up to its limit.
-      boolean isSingleWrite = writtenBytes - byteCount <= stepBytes / 16;
+      boolean isSingleWrite = writtenBytes <= stepBytes / 16;
       throw recordShortage(
           MemoryPurpose.WRITE,
           isSingleWrite

@@ -97,15 +97,28 @@ final class HandlerTransaction {
 
   /** Applies a handler's operation, whose key and value have {@code byteCount} bytes. */
   void apply(Operation operation, long byteCount) {
+    checkWriteSize(byteCount);
+    runtime.getMemory().addWrite(byteCount + OPERATION_OVERHEAD_BYTES);
+    writtenBytes += byteCount + OPERATION_OVERHEAD_BYTES;
+    paddingBytes += MemoryBudget.getPaddingBytes(byteCount);
+    operationCount++;
+    applyUnchecked(operation);
+  }
+
+  /**
+   * Precedes the copy of a value for {@link #apply}. Any number of handlers can wait for their
+   * allowance, so none may hold an unreserved copy meanwhile.
+   */
+  void reserveWrite(long byteCount) {
+    checkWriteSize(byteCount);
+    runtime.getMemory().reserveWrite(byteCount + OPERATION_OVERHEAD_BYTES);
+  }
+
+  private void checkWriteSize(long byteCount) {
     checkWritable();
     long newBytes = writtenBytes + byteCount + OPERATION_OVERHEAD_BYTES;
     long exemptBytes = getExemptBytes(operationCount + 1, OPERATION_OVERHEAD_BYTES);
     Bytes.checkSize("the transaction", newBytes - exemptBytes, Limits.MAX_TRANSACTION_BYTES);
-    runtime.getMemory().addWrite(newBytes - writtenBytes);
-    writtenBytes = newBytes;
-    paddingBytes += MemoryBudget.getPaddingBytes(byteCount);
-    operationCount++;
-    applyUnchecked(operation);
   }
 
   /** Applies an operation of the host, which no limit refuses. */
@@ -147,6 +160,14 @@ final class HandlerTransaction {
   void checkStateIntact() {
     if (phase == Phase.MUTATING) {
       throw new DamagedStateException();
+    }
+  }
+
+  /** Like {@link #reserveWrite}, for {@link #addOutput}, which refuses too large an output. */
+  void reserveOutput(long byteCount) {
+    long newBytes = outputBytes + byteCount + OUTPUT_OVERHEAD_BYTES;
+    if (newBytes <= MAX_OUTPUT_BYTES) {
+      runtime.getMemory().reserveOutput(byteCount + OUTPUT_OVERHEAD_BYTES);
     }
   }
 

@@ -217,7 +217,12 @@ final class HostedConnection implements Connection {
   }
 
   void sendMessage(byte[] payload, boolean isText) {
-    byte[] copy = Bytes.copyWithin("the message", payload, Limits.MAX_MESSAGE_BYTES);
+    Bytes.checkSize("the message", payload.length, Limits.MAX_MESSAGE_BYTES);
+    if (isClosed()) {
+      return;
+    }
+    runtime.getTransaction().reserveOutput(payload.length);
+    byte[] copy = payload.clone();
     if (isPlain()) {
       sendPlainFrame(EncodedFrame.wrapPlain(new PlainMessage(copy, isText)), copy.length);
     } else {

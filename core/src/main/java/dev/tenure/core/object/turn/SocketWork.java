@@ -143,7 +143,9 @@ public final class SocketWork {
                 byte[] reply =
                     object.onQuery(connection, runtime.getMemory().copyInput(query.payload()));
                 transaction.markHandlerReturned();
-                byte[] copy = Bytes.copyWithin("the reply", reply, Limits.MAX_VALUE_BYTES + 1024);
+                Bytes.checkSize("the reply", reply.length, Limits.MAX_VALUE_BYTES + 1024);
+                transaction.reserveOutput(reply.length);
+                byte[] copy = reply.clone();
                 var answer = new ServerFrame.Answer(query.id(), runtime.getPosition(), copy);
                 transaction.addOutput(new Effect.Frame(session, answer, copy.length), copy.length);
               });

@@ -19,13 +19,14 @@ final class TransactionalStorage extends StorageReader implements Storage {
   public void put(String key, byte[] value) {
     HandlerTransaction transaction = runtime.getTransaction();
     int keyBytes = Bytes.checkKey("the key", key);
-    byte[] copy = Bytes.copyWithin("the value", value, Limits.MAX_VALUE_BYTES);
-    if (!runtime.getMemory().allowsGrowth(keyBytes + copy.length)
-        || exceedsStateLimit(keyBytes + copy.length)) {
+    Bytes.checkSize("the value", value.length, Limits.MAX_VALUE_BYTES);
+    if (!runtime.getMemory().allowsGrowth(keyBytes + value.length)
+        || exceedsStateLimit(keyBytes + value.length)) {
       int oldLength = runtime.getState().getValueLength(key);
-      checkGrowth(oldLength < 0 ? keyBytes + copy.length : copy.length - oldLength);
+      checkGrowth(oldLength < 0 ? keyBytes + value.length : value.length - oldLength);
     }
-    transaction.apply(new Operation.Put(key, copy), keyBytes + copy.length);
+    transaction.reserveWrite(keyBytes + value.length);
+    transaction.apply(new Operation.Put(key, value.clone()), keyBytes + value.length);
   }
 
   @Override
@@ -35,6 +36,7 @@ final class TransactionalStorage extends StorageReader implements Storage {
     long oldLength = Math.max(0, runtime.getState().getValueLength(key));
     Bytes.checkSize("the value", oldLength + suffix.length, Limits.MAX_VALUE_BYTES);
     checkGrowth(keyBytes + suffix.length);
+    transaction.reserveWrite(keyBytes + suffix.length);
     transaction.apply(new Operation.Append(key, suffix.clone()), keyBytes + suffix.length);
   }
 
