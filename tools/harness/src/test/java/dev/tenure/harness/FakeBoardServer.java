@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -38,6 +39,8 @@ public final class FakeBoardServer implements AutoCloseable {
   private final FakeBoard.Defect defect;
   private final EventLoopGroup group;
   private final URI url;
+  private final AtomicInteger socketCount = new AtomicInteger();
+  private volatile int maxSocketCount = Integer.MAX_VALUE;
 
   public FakeBoardServer(FakeBoard.Defect defect, int threadCount) {
     this.defect = defect;
@@ -51,6 +54,11 @@ public final class FakeBoardServer implements AutoCloseable {
 
   public URI getUrl() {
     return url;
+  }
+
+  /** Makes the server close each socket whose handshake exceeds {@code count} open ones. */
+  public void setMaxSocketCount(int count) {
+    maxSocketCount = count;
   }
 
   /** Returns the number of Sends that shared their WebSocket message with an Ephemeral. */
@@ -84,8 +92,12 @@ public final class FakeBoardServer implements AutoCloseable {
     }
 
     @Override
+    @SuppressWarnings("FutureReturnValueIgnored")
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
       if (event instanceof WebSocketServerProtocolHandler.HandshakeComplete handshake) {
+        if (socketCount.incrementAndGet() > maxSocketCount) {
+          channel.close();
+        }
         URI uri = URI.create(handshake.requestUri());
         board = boards.computeIfAbsent(uri.getPath(), _ -> new FakeBoard(defect));
         subscribes = uri.getQuery() == null;
@@ -123,6 +135,7 @@ public final class FakeBoardServer implements AutoCloseable {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
       if (board != null) {
+        socketCount.decrementAndGet();
         board.detach(this);
       }
     }

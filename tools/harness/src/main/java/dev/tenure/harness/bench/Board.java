@@ -93,6 +93,16 @@ final class Board {
             });
   }
 
+  /** Like {@link #read}, after closing this thread's sockets, which may fill the nodes' limit. */
+  void readBack(LoadContext context, Runnable onFinished) {
+    if (!hasPendingWrites()) {
+      participants.stream()
+          .filter(participant -> participant.belongsTo(context))
+          .forEach(Participant::close);
+    }
+    read(context, onFinished);
+  }
+
   /** Returns whether all writes are answered, and this thread's subscribers have seen the last. */
   boolean isQuiescent(LoadContext context) {
     if (hasPendingWrites()) {

@@ -178,7 +178,7 @@ final class Generator {
   private void readBack() {
     var tasks = new TaskQueue(READ_BACK_CONCURRENCY);
     for (Board board : workload.getBoardsToReadBack()) {
-      tasks.add(onFinished -> board.read(context, onFinished));
+      tasks.add(onFinished -> board.readBack(context, onFinished));
     }
     if (!runUntil(tasks::poll)) {
       context.statistics.recordViolation(

@@ -75,6 +75,19 @@ class LoadRunTest {
   }
 
   @Test
+  void readsTheBoardsBackIfTheLoadHasFilledTheConnectionLimit() {
+    try (var server = new FakeBoardServer(Defect.NONE, 1)) {
+      LoadOptions options = createOptions(LoadOptions.Profile.SIMPLE);
+      server.setMaxSocketCount(options.boardCount);
+
+      LoadReport report = runLoad(options, server);
+
+      assertThat(report.isClean()).as(report.toText()).isTrue();
+      assertThat(report.statistics().getCount(Counter.STATES_CHECKED)).isEqualTo(8);
+    }
+  }
+
+  @Test
   void checksTheHotBoardAcrossThreads() {
     LoadOptions options = createOptions(LoadOptions.Profile.SIMPLE);
     options.hotEditorCount = 4;
@@ -157,8 +170,12 @@ class LoadRunTest {
 
   private static LoadReport runLoad(LoadOptions options, Defect defect) {
     try (var server = new FakeBoardServer(defect, 1)) {
-      return LoadRun.start(options, () -> List.of(server.getUrl()), DURATION, Instant.EPOCH)
-          .waitForReport();
+      return runLoad(options, server);
     }
+  }
+
+  private static LoadReport runLoad(LoadOptions options, FakeBoardServer server) {
+    return LoadRun.start(options, () -> List.of(server.getUrl()), DURATION, Instant.EPOCH)
+        .waitForReport();
   }
 }
