@@ -139,14 +139,14 @@ class PartialFailureScenarioTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void starvedNodeCreatesObjectsOnlyIfAllAreStarved(boolean areAllStarved) {
+  @CsvSource({"false, 10", "true, 10", "false, 150"})
+  void starvedNodeCreatesObjectsOnlyIfAllAreStarved(boolean areAllStarved, int sliceMillis) {
     var cluster = SimulatedCluster.startNodes(3, SEED);
     SimulatedNode node = cluster.getNodes().getFirst();
     // Its heartbeats continue, so it is not revoked.
     for (SimulatedNode starved : areAllStarved ? cluster.getNodes() : List.of(node)) {
       starved.getBucketFaults().hasS3Latency = true;
-      schedulePauses(cluster, starved);
+      schedulePauses(cluster, starved, sliceMillis);
     }
     cluster.runFor(Duration.ofSeconds(5));
     node.getTraffic().resetCounts();
@@ -161,12 +161,15 @@ class PartialFailureScenarioTest {
         .isEqualTo(areAllStarved ? 12 : 0);
   }
 
-  /** Lets the process run for 10 ms in every 400 ms. */
-  private static void schedulePauses(SimulatedCluster cluster, SimulatedNode node) {
+  /** Lets the process run for {@code sliceMillis} between pauses of 390 ms. */
+  private static void schedulePauses(
+      SimulatedCluster cluster, SimulatedNode node, int sliceMillis) {
     Runnable resume = node.suspend(false);
     World world = cluster.getFleet().getWorld();
     world.schedule(Duration.ofMillis(390).toNanos(), resume);
-    world.schedule(Duration.ofMillis(400).toNanos(), () -> schedulePauses(cluster, node));
+    world.schedule(
+        Duration.ofMillis(390L + sliceMillis).toNanos(),
+        () -> schedulePauses(cluster, node, sliceMillis));
   }
 
   private static void assertThatAllAreServed(Stream<FaultResult> results) {

@@ -12,18 +12,26 @@ final class StarvationDetector {
   /** Three times the interval of the ticks. */
   private static final long MIN_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
-  /** In a row, so that neither a single stall nor a busy loop counts. */
+  /** In a series, so that neither a single stall nor a busy loop counts. */
   private static final int MIN_PAUSE_COUNT = 3;
 
   private long lastTickNanos;
+  private long lastPauseEndNanos;
   private int pauseCount;
 
   StarvationDetector(long nowNanos) {
     lastTickNanos = nowNanos;
+    lastPauseEndNanos = nowNanos;
   }
 
   void recordTick(long nowNanos) {
-    pauseCount = nowNanos - lastTickNanos >= MIN_PAUSE_NANOS ? pauseCount + 1 : 0;
+    if (nowNanos - lastTickNanos >= MIN_PAUSE_NANOS) {
+      pauseCount++;
+      lastPauseEndNanos = nowNanos;
+    } else if (nowNanos - lastPauseEndNanos >= MIN_PAUSE_NANOS) {
+      // One slice can have several ticks, so only a run as long as a pause ends the series.
+      pauseCount = 0;
+    }
     lastTickNanos = nowNanos;
   }
 
