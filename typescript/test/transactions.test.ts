@@ -642,3 +642,23 @@ describe.each(['transaction', 'block'])("a %s can wait for another event's job",
     await expectFailure('the completion', () => expect(isCompleted, 'the completion').toBe(true));
   });
 });
+
+test.each([
+  ['201', 201, 'applied'],
+  ['409', 409, 'applied'],
+  ['throw', 500, 'unknown'],
+])('a purge keeps the status and outcome of a keyed request: %s', async (kind, status, outcome) => {
+  const sendRequest = async () => {
+    const options = { method: 'POST', headers: { 'idempotency-key': 'key' } };
+    const response = await fetch(createUrl(`respondWithStatus/${kind}`), options);
+    return { status: response.status, text: await response.text() };
+  };
+  const first = await sendRequest();
+  expect(first.status).toBe(status);
+  expect(await sendRequest()).toEqual(first);
+
+  await cluster.runAdminCommand('purge', `vault/${objectName}`, '--before', 'now');
+
+  const problem: unknown = JSON.parse((await sendRequest()).text);
+  expect(problem).toMatchObject({ code: 'reply_erased', originalStatus: status, outcome });
+});

@@ -254,6 +254,13 @@ export const requests: Record<string, Command | undefined> = {
     };
     return kind === 'block' ? ctx.blockConcurrencyWhile(runJob) : ctx.storage.transaction(runJob);
   },
+  /** Answers with the status in the argument, or throws. */
+  respondWithStatus(_scope, status) {
+    if (status === 'throw') {
+      throw new Error('thrown by fetch');
+    }
+    return new Response('text', { status: Number(status) });
+  },
   async incrementWithDigest({ ctx: { storage } }) {
     const count = (await storage.get<number>('count')) ?? 0;
     await crypto.subtle.digest('SHA-256', new Uint8Array(1 << 20));

@@ -2,8 +2,8 @@ package dev.tenure.node.script;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Response;
+import dev.tenure.core.object.script.ScriptCommit;
 import dev.tenure.core.session.endpoint.InvocationResult;
-import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.Outcome;
 import java.util.Base64;
@@ -80,10 +80,12 @@ public record ScriptResponse(ObjectNode head, byte[] body) {
         .toList();
   }
 
+  /** The result repeats the head's status, which is all that a purge keeps. 101 becomes 200. */
   Response toResponse() {
+    int status = Math.clamp(head.path("status").intValue(200), 200, 599);
     byte[] encoded = JsonMapper.shared().writeValueAsBytes(head);
     return new Response(
-        200, Map.of(HEAD_HEADER, Base64.getEncoder().encodeToString(encoded)), body);
+        status, Map.of(HEAD_HEADER, Base64.getEncoder().encodeToString(encoded)), body);
   }
 
   public int getStatus() {
@@ -94,20 +96,12 @@ public record ScriptResponse(ObjectNode head, byte[] body) {
     return readHeaders(head);
   }
 
-  /** Returns the failure as a client gets it. An exception's message may hold secrets. */
   public @Nullable HostError findError() {
     JsonNode failure = head.get("failure");
-    if (failure == null) {
-      return null;
-    }
-    ErrorCode code =
-        ErrorCode.findByCode(failure.path("code").asString("")).orElse(ErrorCode.HANDLER_FAILED);
-    String message =
-        code == ErrorCode.HANDLER_FAILED
-            ? "the handler threw; see the node's log"
-            : failure.path("message").asString("");
-    // A handler that throws keeps its earlier writes, whatever code its exception has.
-    return HostError.of(code, message).withOutcome(Outcome.UNKNOWN);
+    return failure == null
+        ? null
+        : ScriptCommit.createRequestError(
+            failure.path("code").asString(""), failure.path("message").asString(""));
   }
 
   public @Nullable Upgrade findUpgrade() {

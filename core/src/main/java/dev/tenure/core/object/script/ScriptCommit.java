@@ -8,6 +8,8 @@ import dev.tenure.api.Response;
 import dev.tenure.core.session.LargeMessage;
 import dev.tenure.core.session.endpoint.PlainMessage;
 import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import dev.tenure.wire.Outcome;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,15 @@ public record ScriptCommit(
     boolean hasFailed =
         refusal != null && refusal.getCode().equals(ErrorCode.HANDLER_FAILED.getCode());
     return failureCount + (hasFailed ? 1 : 0);
+  }
+
+  /** Returns a request's failure as its client gets it. An exception's message may hold secrets. */
+  public static HostError createRequestError(String thrownCode, String thrownMessage) {
+    ErrorCode code = ErrorCode.findByCode(thrownCode).orElse(ErrorCode.HANDLER_FAILED);
+    String message =
+        code == ErrorCode.HANDLER_FAILED ? "the handler threw; see the node's log" : thrownMessage;
+    // A handler that throws keeps its earlier writes, whatever code its exception has.
+    return HostError.of(code, message).withOutcome(Outcome.UNKNOWN);
   }
 
   /** What operations act on, inside their transaction. */

@@ -126,9 +126,22 @@ public record HttpWork(
     }
   }
 
-  /** Runs one transaction of the request, which answers it or defers it again. */
   void respond(
       ObjectRuntime runtime, String handlerName, Function<DurableObject, Response> handler) {
+    respond(runtime, handlerName, handler, null);
+  }
+
+  /**
+   * Runs one transaction of the request, which answers it or defers it again.
+   *
+   * @param failure the error that a script's response stands for. It is stored instead of that
+   *     response, because a purge keeps only the kind and the status of an answer.
+   */
+  void respond(
+      ObjectRuntime runtime,
+      String handlerName,
+      Function<DurableObject, Response> handler,
+      @Nullable HostError failure) {
     String key = getKey();
     boolean requiresWrite =
         key != null && !hasApplied && !runtime.getHostTableLimit().admitsEntryWithoutWrite();
@@ -169,7 +182,9 @@ public record HttpWork(
     }
     HttpAnswer answer = refusal == null ? createAnswer(responses[0]) : createRefusedAnswer(refusal);
     if (key != null) {
-      transaction.applyUnchecked(new Operation.IdempotentRequest(key, answer.encode(http)));
+      HttpAnswer stored =
+          refusal == null && failure != null ? new HttpAnswer.Refused(Refusal.of(failure)) : answer;
+      transaction.applyUnchecked(new Operation.IdempotentRequest(key, stored.encode(http)));
     }
     transaction.commit();
     if (refusal == null) {

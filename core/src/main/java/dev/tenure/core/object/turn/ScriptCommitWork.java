@@ -1,11 +1,13 @@
 package dev.tenure.core.object.turn;
 
 import dev.tenure.api.Principal;
+import dev.tenure.api.RefusedException;
 import dev.tenure.api.Response;
 import dev.tenure.core.object.script.ScriptCommit;
 import dev.tenure.core.object.turn.ScriptObject.Application;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -155,8 +157,15 @@ public record ScriptCommitWork(
 
   /** A request that continues stores the markers of {@link HttpWork} with its first commit. */
   private boolean applyToRequest(ObjectRuntime runtime, ScriptObject object, HttpWork request) {
-    Response response = commit.result() == null ? null : commit.result().response();
-    if (response != null) {
+    ScriptCommit.Result result = commit.result();
+    if (result != null && result.response() != null) {
+      Response response = result.response();
+      RefusedException thrown = result.refusal();
+      HostError failure =
+          thrown == null
+              ? null
+              : ScriptCommit.createRequestError(
+                  thrown.getCode(), String.valueOf(thrown.getMessage()));
       Runnable respond =
           () ->
               request.respond(
@@ -165,7 +174,8 @@ public record ScriptCommitWork(
                   _ -> {
                     object.applyOperations();
                     return response;
-                  });
+                  },
+                  failure);
       return object.runWithCommit(commit, respond) == Application.APPLIED
           || commit.operations().isEmpty();
     }
