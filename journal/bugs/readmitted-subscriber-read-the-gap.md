@@ -17,3 +17,5 @@ An open socket would have received the same values, unless the application had c
 |---|---|
 | The gateway tells the owner of a refused Hello | It protects nothing: a revoked client that wants the values does not connect until it is admitted again. The host then sees exactly what it sees of a client that was only offline. |
 | Continue no subscription | The only complete fix. It is the earlier design, in which [a reconnect took 20 MB instead of 280 bytes](../decisions/catch-up-of-new-subscribers.md), against the promise that a client gets only what it missed. |
+
+A later test found that a Refresh that names another principal kept the subscription. It now ends it as a refused Refresh does; see `AccessTest`, `continuesNoSubscriptionAfterARefusedRefresh`.

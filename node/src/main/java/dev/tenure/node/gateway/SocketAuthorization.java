@@ -99,13 +99,19 @@ final class SocketAuthorization {
       waitingToken = token;
       return;
     }
+    Consumer<HostError> onRefused =
+        error -> {
+          // The owner continues the subscriptions of a closed socket until its principal expires.
+          onRefreshed.accept(currentPrincipal.withExpiry(Instant.now()));
+          onFailure.accept(error);
+        };
     authorize(
         token,
         Authorizer.Purpose.REFRESH,
         principal -> {
           // The name scopes deduplication, so it cannot change under unconfirmed Sends.
           if (!principal.name().equals(currentPrincipal.name())) {
-            onFailure.accept(
+            onRefused.accept(
                 HostError.of(
                     ErrorCode.PRINCIPAL_CHANGED, "the refreshed token names another principal"));
             return;
@@ -120,11 +126,7 @@ final class SocketAuthorization {
             onRefreshesChecked.run();
           }
         },
-        error -> {
-          // The owner continues the subscriptions of a closed socket until its principal expires.
-          onRefreshed.accept(currentPrincipal.withExpiry(Instant.now()));
-          onFailure.accept(error);
-        });
+        onRefused);
   }
 
   void setPrincipal(Principal principal) {

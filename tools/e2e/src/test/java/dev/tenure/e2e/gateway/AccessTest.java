@@ -36,6 +36,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Access rules, token expiry and TLS on the client port. */
 final class AccessTest {
@@ -148,16 +150,18 @@ final class AccessTest {
     }
   }
 
-  @Test
-  void continuesNoSubscriptionAfterARefusedRefresh() throws IOException {
-    Position mirrored = padObject("refused-refresh");
-    try (RawConnection socket = openSubscriber("refused-refresh", "ada:600000", mirrored)) {
+  @ParameterizedTest
+  @CsvSource({"banned, forbidden", "bob:600000, principal_changed"})
+  void continuesNoSubscriptionAfterARefusedRefresh(String token, String code) throws IOException {
+    String name = "refresh-" + code;
+    Position mirrored = padObject(name);
+    try (RawConnection socket = openSubscriber(name, "ada:600000", mirrored)) {
       socket.readFrame(ServerFrame.Synced.class);
-      socket.writeFrames(new ClientFrame.Refresh("banned"));
-      assertThat(socket.readFailure()).isEqualTo("forbidden 1008");
+      socket.writeFrames(new ClientFrame.Refresh(token));
+      assertThat(socket.readFailure()).isEqualTo(code + " 1008");
     }
 
-    assertThat(countChangesAfterOverwrite("refused-refresh", mirrored)).isZero();
+    assertThat(countChangesAfterOverwrite(name, mirrored)).isZero();
   }
 
   @Test
