@@ -35,3 +35,6 @@ That change lost other updates, and [was undone](script-awaited-job-deadlocked.m
 |---|---|
 | A conflict flag for each woken task | `waitUntil(job)` still looks like awaiting the job. |
 | A reset if both write one key | A section that awaits a job, and then writes the job's key, is correct on workerd. |
+
+A later test found that a block runs woken code of its own event at once, in its own task, so neither the check of earlier work nor that of a conflict sees it. 0.3.0 and workerd lose that update too.
+No fix was tried, because such code may be what the block awaits. The expected failure is "a block loses no update of code of its own event that it wakes".

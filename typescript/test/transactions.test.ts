@@ -662,3 +662,27 @@ test.each([
   const problem: unknown = JSON.parse((await sendRequest()).text);
   expect(problem).toMatchObject({ code: 'reply_erased', originalStatus: status, outcome });
 });
+
+describe('a batch with an invalid item stores no other item', () => {
+  test.each(['digest', 'nested'])('in a handler whose items await: %s', async (step) => {
+    const { client } = await connect('ada');
+
+    const answer = client.send(`storeInvalidBatch ${step}`);
+
+    await expect(answer).rejects.toMatchObject({ code: 'invalid_item', outcome: 'refused' });
+    expect(await request('list')).toEqual({});
+  });
+
+  test('in a transaction', async () => {
+    await keepInstance(async () => expect(await request('storeInvalidBatch')).toBe('rolled back'));
+
+    expect(await request('list')).toEqual({});
+  });
+});
+
+test('a block loses no update of code of its own event that it wakes', async () => {
+  expect(await request('wakeOwnCode')).toBeNull();
+  const entries = await request('list');
+
+  await expectFailure('the count', () => expect(entries, 'the count').toEqual({ count: 2 }));
+});

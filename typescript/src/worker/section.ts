@@ -19,6 +19,8 @@ export class Section {
   gracePeriod: 'none' | 'running' | 'over' = 'none';
   /** For a handler: whether it has returned or thrown, so that its other work is background work. */
   isSettled = false;
+  /** For a handler: whether computations or nested sections of its code outlast it. */
+  hasUnfinishedWork = false;
   /** The timers and I/O of the runtime that its own code waits for. */
   pendingIoCount = 0;
   /** These precede `tasks`, so that no event runs between a call and its section. */

@@ -337,7 +337,7 @@ export class Instance implements InstanceParts {
     };
     if (!(error instanceof RefusedError)) {
       this.committer.failTransaction(error);
-    } else if (this.store.hasChanges || section.hasForeignAccess) {
+    } else if (this.store.hasChanges || section.hasForeignAccess || section.hasUnfinishedWork) {
       this.committer.failTransaction(error, describeFailure(error));
     } else {
       this.committer.refuseEvent(id, describeFailure(error));

@@ -1,5 +1,6 @@
 /** The commands of `onMessage` and `onQuery`. */
 import { broadcast, getConnections, RefusedError, type Connection } from 'tenure:objects';
+import { storeInvalidBatch } from './batch.js';
 import type { Scope } from './index.js';
 
 type Handler = (scope: Scope, argument: string, connection: Connection) => unknown;
@@ -101,6 +102,7 @@ export const handlers: Record<string, Handler | undefined> = {
     waiters.splice(0).forEach((wake) => wake());
     throw new RefusedError('not_now', 'refused');
   },
+  storeInvalidBatch: ({ ctx }, step) => storeInvalidBatch(ctx, step),
   throwSecret() {
     throw new TypeError('the password is hunter2');
   },

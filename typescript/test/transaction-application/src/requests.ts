@@ -7,6 +7,7 @@ import { promisify } from 'node:util';
 import { getHeapStatistics } from 'node:v8';
 import { gzip } from 'node:zlib';
 import { broadcast, deleteObject, deliver, getConnections, RefusedError } from 'tenure:objects';
+import { storeInvalidBatch } from './batch.js';
 import type { Scope } from './index.js';
 
 type Command = (scope: Scope, argument: string) => unknown;
@@ -260,6 +261,15 @@ export const requests: Record<string, Command | undefined> = {
       throw new Error('thrown by fetch');
     }
     return new Response('text', { status: Number(status) });
+  },
+  storeInvalidBatch: ({ ctx }) =>
+    ctx.storage.transaction(() => storeInvalidBatch(ctx, 'digest')).catch(() => 'rolled back'),
+  /** Increments "count" in a block, and in code of the same request that the block wakes. */
+  async wakeOwnCode(scope) {
+    await Promise.all([
+      requests.pollAndIncrement?.(scope, ''),
+      requests.wakeAndIncrement?.(scope, 'block,timer'),
+    ]);
   },
   async incrementWithDigest({ ctx: { storage } }) {
     const count = (await storage.get<number>('count')) ?? 0;
