@@ -233,6 +233,7 @@ export class TenureClient extends Emitter<ClientEvents> {
         ...queue.suspend(),
         ...this.#principalGuard.describeSuspendedQueue(queue),
       }));
+    this.#store?.recordSuspension(this.#writes.queues);
     const text = encodeSuspendedWrites({
       queues,
       objectId: this.#objectId,
@@ -268,6 +269,15 @@ export class TenureClient extends Emitter<ClientEvents> {
       onSaved: () => this.#flush(),
     });
     const writes = [...loadedWrites, ...suspended.flatMap((each) => this.#resumeWrites(each))];
+    const { pendingQueues } = this.#writes;
+    store?.recordOrder(
+      suspended.map(({ queues }) =>
+        // A string lists its held queues first, and the store may have any of them as pending.
+        queues
+          .filter(({ holdCause }) => holdCause === undefined)
+          .flatMap((state) => pendingQueues.filter(({ clientId }) => clientId === state.clientId)),
+      ),
+    );
     this.#writes.sortAdoptedQueues();
     const indexes = new Map(this.listPendingPayloads().map((payload, index) => [payload, index]));
     const getIndex = ({ payload }: AdoptedWrite) => indexes.get(payload) ?? -1;
@@ -278,7 +288,7 @@ export class TenureClient extends Emitter<ClientEvents> {
   #resumeWrites({ queues, position }: SuspendedWrites): AdoptedWrite[] {
     const storedQueues = this.#store ? this.#writes.queues : [];
     const uncheckedPosition = this.#mergePosition({ position });
-    const writes = queues.flatMap((state) => {
+    return queues.flatMap((state) => {
       const stored = storedQueues.find(({ clientId }) => clientId === state.clientId);
       return stored !== undefined
         ? this.#writes.extendQueue(stored, state)
@@ -289,13 +299,6 @@ export class TenureClient extends Emitter<ClientEvents> {
             isShared: true,
           });
     });
-    const { pendingQueues } = this.#writes;
-    this.#store?.recordOrder(
-      queues.flatMap((state) =>
-        pendingQueues.filter(({ clientId }) => clientId === state.clientId),
-      ),
-    );
-    return writes;
   }
 
   #adoptQueues(

@@ -195,10 +195,15 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
   }
 
   /** @internal */
-  recordOrder(queues: readonly WriteQueue[]): void {
+  recordOrder(queuesByString: readonly (readonly WriteQueue[])[]): void {
     if (this.#client !== undefined) {
-      this.#saver.queues.recordOrder(this.#client, queues);
+      this.#saver.queues.recordOrder(this.#client, queuesByString);
     }
+  }
+
+  /** @internal */
+  recordSuspension(queues: readonly WriteQueue[]): void {
+    this.#saver.queues.recordSuspension(queues);
   }
 
   /** @internal */

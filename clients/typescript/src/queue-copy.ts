@@ -3,6 +3,7 @@ import { START_POSITION, type Position } from './position.js';
 import {
   applyCorrection,
   deleteQueueRecord,
+  getHighestNumber,
   writeCorrection,
   type QueueHeader,
   type QueueRecord,
@@ -64,7 +65,11 @@ export class QueueCopy<Sender extends QueueSender = QueueSender> {
   }
 
   get isPending(): boolean {
-    return this.queue.size > 0 && this.queue.getProgress().holdCause === undefined;
+    return this.queue.size > 0 && !this.isHeld;
+  }
+
+  get isHeld(): boolean {
+    return this.queue.getProgress().holdCause !== undefined;
   }
 
   /** Whether the application has resent or discarded all writes, which were held. */
@@ -113,6 +118,11 @@ export class QueueCopy<Sender extends QueueSender = QueueSender> {
     return holdCause !== undefined && this.#listReadable().some((progress) => !progress.holdCause);
   }
 
+  /** Whether a successor could read any write as unsent. */
+  get isStoredAsUnsent(): boolean {
+    return this.getSendLimits().sendableThrough < Infinity;
+  }
+
   getState(): QueueState {
     return { ...this.queue.getState(), ...this.#createHeader() };
   }
@@ -140,6 +150,14 @@ export class QueueCopy<Sender extends QueueSender = QueueSender> {
     };
   }
 
+  /** Whether `stored` is another page's record of this queue, and has later writes. */
+  isShorterThan(stored: QueueHeader): boolean {
+    return (
+      stored.lockName !== this.origin.lockName &&
+      getHighestNumber(stored) > this.queue.highestNumber
+    );
+  }
+
   /** Makes the queue idle. It keeps what its sender knew. */
   detachSender(): void {
     const { position, principal } = this.#createHeader();
@@ -150,7 +168,7 @@ export class QueueCopy<Sender extends QueueSender = QueueSender> {
 
   /** {@link finishSave} must follow the transaction. `stored` is the header that it has read, if any. */
   save(tables: Tables, stored: QueueHeader | undefined): void {
-    const { confirmedThrough, lastNumber, decisionCount } =
+    const { confirmedThrough, decisionCount } =
       (this.#saving =
       this.#attempted =
         this.queue.getProgress());
@@ -158,9 +176,7 @@ export class QueueCopy<Sender extends QueueSender = QueueSender> {
     if (stored && !isOwnRecord) {
       this.mergeOrder(stored);
     }
-    this.hasLongerRecord =
-      !isOwnRecord &&
-      (stored?.lastNumber ?? 0) + (stored?.decisionCount ?? 0) > lastNumber + decisionCount;
+    this.hasLongerRecord = stored !== undefined && this.isShorterThan(stored);
     if (this.hasLongerRecord) {
       return;
     }
@@ -283,6 +299,8 @@ export class QueueCopy<Sender extends QueueSender = QueueSender> {
       ...queue.getProgress(),
       clientId: queue.clientId,
       isShared: queue.isShared,
+      isSuspended: queue.isSuspended,
+      highestNumber: queue.highestNumber,
       position: queue.uncheckedPosition ?? sender?.getPosition() ?? START_POSITION,
       principal: queue.principal ?? sender?.getPrincipal(),
     };

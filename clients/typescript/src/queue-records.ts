@@ -22,6 +22,8 @@ import {
 } from './write-queue.js';
 
 const CORRECTION_KEY_PREFIX = 'tenure-client/correction/';
+/** Each item records the `suspend()` of a queue whose record had unsent writes. */
+const SUSPENSION_KEY_PREFIX = 'tenure-client/suspended/';
 const PERMIT_KEY = 'permit';
 const NO_PERMIT_CAUSE = {
   code: 'store_failed',
@@ -39,6 +41,8 @@ export interface QueueHeader {
   readonly sentThrough?: number;
   readonly lastNumber?: number;
   readonly decisionCount?: number;
+  /** Absent in release 0.3.0 too. See {@link getHighestNumber}. */
+  readonly highestNumber?: number;
   readonly firstSentAtMillis: number | undefined;
   readonly position: Position;
   readonly principal?: string | undefined;
@@ -46,6 +50,8 @@ export interface QueueHeader {
   readonly holdCause?: HoldCause | undefined;
   readonly generation?: number | undefined;
   readonly isShared?: boolean;
+  /** Absent in release 0.3.0 too. See {@link QueueState.isSuspended}. */
+  readonly isSuspended?: boolean;
   /** The client ids of the queues under other locks that must be answered or held first. */
   readonly predecessorIds?: readonly string[];
 }
@@ -100,6 +106,7 @@ export async function eraseDeletedQueues(tables: Tables): Promise<void> {
       if (isQueueDeleted(partition, header)) {
         deleteQueueRecord(tables, partition, header.clientId);
         writeCorrection(header.clientId, undefined);
+        writeSuspension(partition, header.clientId, false);
       }
     }
   }
@@ -118,7 +125,7 @@ async function listPartitions(tables: Tables): Promise<Set<string>> {
   return new Set([...partitions, ...listUnsavedWrites().map(({ partition }) => partition)]);
 }
 
-/** Includes the headers that only a correction has, and deletes the corrections that are void. */
+/** Includes the headers that only a correction has, and deletes the items that are void. */
 async function readAllHeaders(tables: Tables, partition: string): Promise<QueueHeader[]> {
   const headers = await readValues<QueueHeader>(tables.queues, partition);
   for (const { clientId, ...unsaved } of listUnsavedWrites()) {
@@ -136,6 +143,10 @@ async function readAllHeaders(tables: Tables, partition: string): Promise<QueueH
       }
     }
   }
+  // A save that follows this transaction stores the writes of a suspended queue as sent.
+  listKeySuffixes(formatSuspensionKey(partition, ''))
+    .filter((clientId) => !headers.some((header) => header.clientId === clientId))
+    .forEach((clientId) => writeSuspension(partition, clientId, false));
   return headers;
 }
 
@@ -188,8 +199,18 @@ export async function readQueueRecord(
     position,
     writes,
     isShared,
+    isSuspended:
+      header.isSuspended === true ||
+      readItem(formatSuspensionKey(partition, clientId)) !== undefined,
+    // The header in a correction also counts the writes that localStorage had no room for.
+    highestNumber: lastNumber + getHighestNumber(header) - (header.lastNumber ?? 0),
   };
   return { header, committed, corrected, state };
+}
+
+/** Returns the highest number that a write of the record has had, before any was resent or discarded. */
+export function getHighestNumber(header: QueueHeader): number {
+  return header.highestNumber ?? (header.lastNumber ?? 0) + (header.decisionCount ?? 0);
 }
 
 /** Either argument may be the newer one, because a crash can follow a save at once. */
@@ -225,6 +246,14 @@ export function writeCorrection(
         unsaved: correction.unsaved ?? readCorrection(clientId)?.unsaved,
       }),
   );
+}
+
+export function writeSuspension(partition: string, clientId: string, isSuspended: boolean): void {
+  writeItem(formatSuspensionKey(partition, clientId), isSuspended ? 'true' : undefined);
+}
+
+function formatSuspensionKey(partition: string, clientId: string): string {
+  return `${SUSPENSION_KEY_PREFIX}${partition}/${clientId}`;
 }
 
 function readCorrection(clientId: string): StoredCorrection | undefined {

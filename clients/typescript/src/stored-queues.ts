@@ -10,6 +10,7 @@ import {
   hasTombstone,
   readQueueHeaders,
   readQueueRecord,
+  writeSuspension,
   writeTombstones,
   type QueueHeader,
 } from './queue-records.js';
@@ -177,11 +178,37 @@ export class StoredQueues {
   }
 
   /**
-   * Stores the order of `queues`, which are of one `resume` string, and precede the client's own. A
-   * common lock would not keep it, because another page can store any of them under its lock.
+   * Stores the order of the queues of each `resume` string, and that of the strings, unless they
+   * overlap or the store has them in another order.
    */
-  recordOrder(client: QueueClient, queues: readonly WriteQueue[]): void {
-    const copies = queues.flatMap((queue) => this.#getCopy(queue) ?? []);
+  recordOrder(client: QueueClient, queuesByString: readonly (readonly WriteQueue[])[]): void {
+    const copiesByString = queuesByString.map((queues) =>
+      queues.flatMap((queue) => this.#getCopy(queue) ?? []),
+    );
+    const copies = copiesByString.flat();
+    const storedTimes = copies
+      .filter(({ isNewlyResumed, clientId }) => !isNewlyResumed || this.#foreignTimes.has(clientId))
+      .map(({ origin }) => origin.createdAtMillis);
+    const isOrdered =
+      new Set(copies).size === copies.length &&
+      storedTimes.every((timeMillis, index) => timeMillis <= (storedTimes[index + 1] ?? Infinity));
+    (isOrdered ? [copies] : copiesByString).forEach((each) => this.#orderCopies(client, each));
+  }
+
+  /** Precedes the save of a `suspend()`, which may never commit although its string is resumed. */
+  recordSuspension(queues: readonly WriteQueue[]): void {
+    for (const { clientId } of queues) {
+      if (this.#copies.get(clientId)?.isStoredAsUnsent) {
+        writeSuspension(this.#partition, clientId, true);
+      }
+    }
+  }
+
+  /**
+   * Stores the order of `copies`, which precede the client's own queue. A common lock would not keep
+   * it, because another page can store any of them under its lock.
+   */
+  #orderCopies(client: QueueClient, copies: readonly Copy[]): void {
     const clientIds = copies.map(({ clientId }) => clientId);
     const author = this.#authors.get(client);
     if (author !== undefined) {
@@ -629,8 +656,10 @@ export class StoredQueues {
     const headers = allHeaders.filter(({ clientId }) => !localIds.includes(clientId));
     this.#foreignHeaders = headers;
     this.#foreignTimes.clear();
-    for (const { clientId, createdAtMillis, holdCause } of allHeaders) {
-      const isForeign = !localIds.includes(clientId) || this.#copies.get(clientId)?.hasLongerRecord;
+    for (const header of allHeaders) {
+      const { clientId, createdAtMillis, holdCause } = header;
+      const isForeign =
+        !localIds.includes(clientId) || this.#copies.get(clientId)?.isShorterThan(header);
       if (isForeign && !holdCause) {
         this.#foreignTimes.set(clientId, createdAtMillis);
       }
@@ -648,7 +677,11 @@ export class StoredQueues {
 
   /** Returns those that may follow the queues `ownedIds`: all of one lock, or none. */
   #selectAdoptable<Queue extends OrderedQueue>(queues: Queue[], ownedIds: string[]): Queue[] {
-    const availableIds = [...ownedIds, ...queues.map(({ clientId }) => clientId)];
+    // A shorter copy does not stand for its record, which this page loads when the copy is finished.
+    const completeIds = ownedIds.filter(
+      (id) => !this.#foreignTimes.has(id) || this.#copies.get(id)?.isHeld,
+    );
+    const availableIds = [...completeIds, ...queues.map(({ clientId }) => clientId)];
     const blocked = queues.find(({ predecessorIds, createdAtMillis }) =>
       predecessorIds?.some(
         (id) => this.#precedes(id, createdAtMillis) && !availableIds.includes(id),

@@ -54,8 +54,12 @@ export interface QueueState {
   readonly holdCause?: HoldCause | undefined;
   /** Whether other clients may continue the same state. */
   readonly isShared?: boolean;
+  /** Whether a string has the writes, although the unsaved `suspend()` has not marked them as sent. */
+  readonly isSuspended?: boolean;
   readonly generation?: number | undefined;
   readonly decisionCount?: number;
+  /** See {@link WriteQueue.highestNumber}. */
+  readonly highestNumber?: number;
 }
 
 /** A queue's state without its payloads. */
@@ -111,6 +115,8 @@ export class WriteQueue {
   uncheckedPosition: Position | undefined;
   /** That of the object for which the writes were made, if their client knew it. */
   generation: number | undefined;
+  /** See {@link QueueState.isSuspended}. */
+  isSuspended = false;
   readonly #writes = new Map<number, PendingWrite>();
   #confirmedThrough: number;
   /** The last write on the current socket. */
@@ -128,6 +134,7 @@ export class WriteQueue {
   #lastRetryNumber = 0;
   #holdCause: HoldCause | undefined;
   #decisionCount = 0;
+  #highestNumber = 0;
 
   constructor(clientId = createRandomId(), confirmedThrough = 0) {
     this.clientId = clientId;
@@ -140,7 +147,9 @@ export class WriteQueue {
     queue.principal = state.principal;
     queue.uncheckedPosition = state.position;
     queue.generation = state.generation;
+    queue.isSuspended = state.isSuspended === true;
     queue.#decisionCount = state.decisionCount ?? 0;
+    queue.#highestNumber = state.highestNumber ?? 0;
     queue.#sharedAfter = state.isShared === true ? state.confirmedThrough : undefined;
     const writes = queue.#adoptWrites(state.writes);
     if (state.holdCause !== undefined) {
@@ -161,6 +170,11 @@ export class WriteQueue {
   /** The writes that the current socket has not carried. */
   get waitingCount(): number {
     return this.#confirmedThrough + this.size - this.#writtenThrough;
+  }
+
+  /** The highest number that any write has had. Unlike `lastNumber`, a decision does not lower it. */
+  get highestNumber(): number {
+    return Math.max(this.#highestNumber, this.#confirmedThrough + this.size);
   }
 
   get isShared(): boolean {
@@ -193,6 +207,7 @@ export class WriteQueue {
     const missing = isHeld
       ? excludePayloads(listWritesAfter(confirmedThrough), this.listPayloads())
       : listWritesAfter(lastNumber);
+    this.#highestNumber = Math.max(this.#highestNumber, state.highestNumber ?? 0);
     if (missing.length > 0) {
       if (state.confirmedThrough > lastNumber && !isHeld) {
         const message = 'the suspended client has received the answer';
@@ -246,6 +261,7 @@ export class WriteQueue {
       principal: this.principal,
       position: this.uncheckedPosition,
       holdCause: this.#holdCause,
+      highestNumber: this.highestNumber,
       writes,
     };
   }
@@ -373,7 +389,7 @@ export class WriteQueue {
     const unknown = cause.withOutcome('unknown');
     this.#holdCause = { code: cause.code, message: cause.message };
     for (const write of this.#writes.values()) {
-      const isUnsent = write.firstSentAtMillis === undefined && this.#sharedAfter === undefined;
+      const isUnsent = write.firstSentAtMillis === undefined && !this.isShared && !this.isSuspended;
       write.heldWrite = { payload: write.payload, error: isUnsent ? refused : unknown };
       write.reject(write.heldWrite.error);
     }
@@ -387,6 +403,7 @@ export class WriteQueue {
     const remaining = [...this.#writes.values()].filter(
       ({ heldWrite }) => !decidedWrites.has(heldWrite),
     );
+    this.#highestNumber = this.highestNumber;
     this.#decisionCount += this.size - remaining.length;
     this.#writes.clear();
     this.#queuedBytes = 0;

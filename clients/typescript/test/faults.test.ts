@@ -51,15 +51,22 @@ test('fails for a library that replaces a longer record', async () => {
   await expect(runFaults(5, [code], true)).rejects.toThrow(/lost/);
 });
 
-// A frozen tab has a stored queue as unsent, and another tab sends it from a string.
-test('repeats no write that another tab has sent from a string', () =>
-  expectFailure('duplicate', async () => {
-    await runFaults(2037, [LIBRARY_CODE], true);
-  }));
+// A tab loads a queue whose `suspend()` IndexedDB lacks, and another tab sends it from the string.
+test.each([136, 2037, 3013])(
+  'refuses and repeats no write that another tab has sent from a string, in seed %i',
+  async (seed) => {
+    await expect(runFaults(seed, [LIBRARY_CODE], true)).resolves.not.toHaveLength(0);
+  },
+);
 
-test('sends no edit ahead of one that another tab has resumed', () =>
+// A tab has a shorter copy of a queue, and finds that queue's successor in the store.
+test('sends no edit ahead of one that another tab has resumed', async () => {
+  await expect(runFaults(101, [LIBRARY_CODE], true)).resolves.not.toHaveLength(0);
+});
+
+test('keeps the order of strings that several tabs resume under faults', () =>
   expectFailure('wrong order', async () => {
-    await runFaults(101, [LIBRARY_CODE], true);
+    await runFaults(590, [LIBRARY_CODE], true);
   }));
 
 test('repeats the history of a seed', async () => {

@@ -3,9 +3,11 @@ import { beforeEach, expect, test, vi } from 'vitest';
 import { expectFailure } from '../../../tools/testing/src/main/typescript/expect-failure.js';
 import { decodeText, encodeText, type ClientOptions, type TenureClient } from '../src/index.js';
 import { awaitRequest } from '../src/indexed-db.js';
+import { decodeSuspendedWrites, encodeSuspendedWrites } from '../src/suspended-writes.js';
+import type { QueueState } from '../src/write-queue.js';
 import { HOUR_MILLIS } from './simulation/model-object.js';
 import { OBJECT, SimulatedBrowser, type Page, type Tab } from './simulation/simulated-browser.js';
-import type { StorageContent } from './simulation/simulated-storage.js';
+import type { StorageContent, StorageFault } from './simulation/simulated-storage.js';
 
 const PARTITION = { ...OBJECT, principal: 'first' };
 const CLIENT_OPTIONS = { urls: ['http://127.0.0.1:1'], ...OBJECT, token: 'first' };
@@ -2273,11 +2275,12 @@ test.each([true, false])(
   },
 );
 
-test('keeps the order of two strings if the store has only the second', async () => {
+/** Returns the strings of two successive offline tabs. The first has the storage fault `firstFault`. */
+async function suspendTwoTabs(firstFault: StorageFault): Promise<string[]> {
   browser.network.setOnline(false);
   const resume: string[] = [];
   for (const [payload, fault] of [
-    [`a/old=${'x'.repeat(1_100_000)}`, 'quota'],
+    ['a/old=1', firstFault],
     ['a/new=1', 'none'],
   ] as const) {
     const tab = await browser.openTab();
@@ -2288,17 +2291,23 @@ test('keeps the order of two strings if the store has only the second', async ()
     browser.storage.fault = 'none';
   }
   browser.network.setOnline(true);
+  return resume;
+}
 
-  const { client } = await browser.openTab({}, resume);
+test.each([
+  ['only the second', 'quota', false],
+  ['both, and the array is reversed', 'none', true],
+] as const)('keeps the order of two strings if the store has %s', async (_, fault, isReversed) => {
+  const resume = await suspendTwoTabs(fault);
+
+  const { client } = await browser.openTab({}, isReversed ? resume.reverse() : resume);
   await browser.waitFor(client.send('a/last=1'));
 
-  const keys = listAppliedPayloads().map((payload) => payload.split('=')[0]);
-  await expectFailure('the order', () =>
-    expect(keys, 'the order').toEqual(['a/old', 'a/new', 'a/last']),
-  );
+  expect(listAppliedPayloads()).toEqual(['a/old=1', 'a/new=1', 'a/last=1']);
 });
 
-test('forgets the held writes of a string that one of two tabs has decided', async () => {
+/** Returns two tabs that have resumed one string of three held writes. The first has discarded one. */
+async function discardInFirstTab(): Promise<[first: Tab, second: Tab]> {
   // The writes of another principal's string are held.
   const { TenureClient } = browser.openPage().library;
   const author = new TenureClient({ ...CLIENT_OPTIONS, token: 'other', principal: 'other' });
@@ -2310,22 +2319,184 @@ test('forgets the held writes of a string that one of two tabs has decided', asy
   );
   first.client.discardHeldWrites(first.client.listHeldWrites().slice(0, 1));
   await browser.waitFor(first.store.flush());
-  first.dispatchEvent('pagehide');
-  const remaining = [first.client.suspend()];
-  first.crash();
-  const reloaded = await browser.openTab({}, remaining);
-  await browser.waitFor(reloaded.store.flush());
-  await browser.waitFor(second.store.flush());
-  second.dispatchEvent('pagehide');
-  await browser.sleep(100);
-  second.crash();
+  return [first, second];
+}
 
-  const { client, store } = reloaded;
-  await browser.waitFor(Promise.all(client.resendHeldWrites(client.listHeldWrites())));
-  expect(await browser.waitFor(store.flush())).toBe(true);
-  await browser.sleep(5000);
+test.each([true, false])(
+  'forgets the held writes of a string that one of two tabs has decided; it resumes its own: %s',
+  async (resumes) => {
+    const [first, second] = await discardInFirstTab();
+    first.dispatchEvent('pagehide');
+    const remaining = [first.client.suspend()];
+    first.crash();
+    const reloaded = await browser.openTab({}, resumes ? remaining : []);
+    await browser.waitFor(reloaded.store.flush());
+    await browser.waitFor(second.store.flush());
+    second.dispatchEvent('pagehide');
+    await browser.sleep(100);
+    second.crash();
+
+    const { client, store } = reloaded;
+    await browser.waitFor(Promise.all(client.resendHeldWrites(client.listHeldWrites())));
+    expect(await browser.waitFor(store.flush())).toBe(true);
+    await browser.advanceTime(5000);
+
+    expect(describeHeldWrites(client)).toEqual([]);
+    expect(await listUnsentObjects()).toEqual([]);
+    expect(listAppliedPayloads()).toEqual(['a/1=1', 'a/2=1']);
+  },
+);
+
+test('forgets a discarded write of a string although the other tab saves last', async () => {
+  const tabs = await discardInFirstTab();
+  await browser.waitFor(tabs[1].store.flush());
+  tabs.forEach((tab) => tab.crash());
+
+  const { client } = await browser.openTab();
 
   await expectFailure('the held writes', () =>
-    expect(describeHeldWrites(client), 'the held writes').toEqual([]),
+    expect(client.listHeldWrites(), 'the held writes').toHaveLength(2),
   );
+});
+
+/** Returns the held writes of a tab whose stored write has been applied from an unsaved `suspend()`. */
+async function holdSuspendedWrite(): Promise<string[]> {
+  browser.network.setOnline(false);
+  const author = await browser.openTab();
+  await sendAndFlush(author, 'a/old=1');
+  const resume = author.client.suspend();
+  author.crash();
+  browser.storage.isLocalStorageFull = false;
+  browser.network.setOnline(true);
+  const { TenureClient } = browser.openPage().library;
+  await browser.waitFor(Promise.all(new TenureClient({ ...CLIENT_OPTIONS, resume }).resumedWrites));
+
+  browser.storage.fault = 'unavailable';
+  const { client } = await browser.openTab();
+  await browser.waitFor(client.send('a/new=1'));
+  browser.storage.fault = 'none';
+  await browser.waitUntil(() => client.listHeldWrites().length > 0);
+  const descriptions = describeHeldWrites(client);
+  client.discardHeldWrites(client.listHeldWrites());
+  return descriptions;
+}
+
+test('holds no write as refused whose suspend() IndexedDB has not saved', async () => {
+  expect(await holdSuspendedWrite()).toEqual(['a/old=1 store_failed unknown']);
+
+  await browser.advanceTime(5000);
+  expect(browser.storage.listItemKeys()).not.toContainEqual(expect.stringContaining('/suspended/'));
+});
+
+test('holds no write as refused whose suspend() localStorage has not saved either', async () => {
+  browser.storage.isLocalStorageFull = true;
+  const descriptions = await holdSuspendedWrite();
+
+  await expectFailure('the outcome', () =>
+    expect(descriptions, 'the outcome').toEqual(['a/old=1 store_failed unknown']),
+  );
+});
+
+const HOLD_CAUSE = { code: 'store_failed', message: 'the store has failed' };
+
+/** Returns the string of a tab that had other copies of the queues of `text`. */
+function replaceQueues(
+  text: string,
+  replace: (queues: readonly QueueState[]) => QueueState[],
+): string {
+  const state = decodeSuspendedWrites(text, `${OBJECT.type}/${OBJECT.name}`);
+  return encodeSuspendedWrites({ ...state, queues: replace(state.queues) });
+}
+
+test('keeps the stored order of a write that is held only in a string', async () => {
+  const [, text = ''] = await suspendTwoTabs('none');
+  const resume = replaceQueues(text, (queues) => [
+    ...queues.slice(1).map((queue) => ({ ...queue, holdCause: HOLD_CAUSE })),
+    ...queues.slice(0, 1),
+  ]);
+
+  const { client } = await browser.openTab({}, [resume]);
+  await browser.waitFor(client.send('a/last=1'));
+
+  expect(listAppliedPayloads()).toEqual(['a/old=1', 'a/new=1', 'a/last=1']);
+});
+
+test("sends an ended tab's writes although a shorter copy of them is held", async () => {
+  browser.network.setOnline(false);
+  const author = await browser.openTab();
+  await sendAndFlush(author, 'a/0=1', 'a/1=1');
+  const text = author.client.suspend();
+  author.crash();
+  const adopter = await browser.openTab();
+  const resume = replaceQueues(text, (queues) =>
+    queues.map((queue) => ({
+      ...queue,
+      writes: queue.writes.slice(0, 1),
+      highestNumber: 1,
+      holdCause: HOLD_CAUSE,
+    })),
+  );
+  const { client } = await browser.openTab({}, [resume]);
+  adopter.crash();
+  browser.network.setOnline(true);
+
+  void client.send('a/last=1').catch(() => undefined);
+  await browser.advanceTime(30_000);
+
+  await expectFailure('the log', () =>
+    expect(listAppliedPayloads(), 'the log').toContain('a/last=1'),
+  );
+});
+
+test('without Web Locks, sends a string of which another tab has resumed the middle', async () => {
+  browser.storage.hasWebLocks = false;
+  browser.network.setOnline(false);
+  const { TenureClient } = browser.openPage().library;
+  let resume: string[] = [];
+  for (const payload of ['a/0=1', 'a/1=1', 'a/2=1']) {
+    const author = new TenureClient({ ...CLIENT_OPTIONS, resume });
+    void author.send(payload).catch(() => undefined);
+    resume = [author.suspend()];
+  }
+  browser.network.setOnline(true);
+  await openSyncedTab();
+  const token = () => new Promise<string>(() => undefined);
+  const first = await openClient(browser.openPage(), { token, resume });
+  await browser.waitFor(first.store.flush());
+  const middle = resume.map((text) => replaceQueues(text, (queues) => queues.slice(1, 2)));
+  const second = await browser.openTab({}, middle);
+  await browser.waitFor(first.store.flush());
+  first.crash();
+  // The first tab that polls after the lease has expired is the one without writes.
+  await browser.advanceTime(2500);
+  const resumeSecond = second.freezeAll();
+  await browser.advanceTime(1700);
+  resumeSecond();
+
+  await browser.advanceTime(30_000);
+
+  await expectFailure('the log', () => expect(listAppliedPayloads(), 'the log').toContain('a/2=1'));
+});
+
+test("keeps a string's record beside the prefix that an unload has left in localStorage", async () => {
+  browser.network.setOnline(false);
+  const author = await browser.openTab();
+  browser.storage.fault = 'quota';
+  await sendAndFlush(author, 'a/small=1', `a/large=${'x'.repeat(1_100_000)}`);
+  author.dispatchEvent('pagehide');
+  const resume = [author.client.suspend()];
+  author.crash();
+  browser.storage.fault = 'none';
+  const { client, store } = await browser.openTab();
+  await browser.waitFor(store.flush());
+  const resumer = await browser.openTab({}, resume);
+  await browser.waitFor(resumer.store.flush());
+  resumer.crash();
+  expect(client.pendingWriteCount).toBe(1);
+
+  browser.network.setOnline(true);
+  await browser.advanceTime(30_000);
+
+  const keys = listAppliedPayloads().map((payload) => payload.split('=')[0]);
+  expect(keys).toEqual(['a/small', 'a/large']);
 });

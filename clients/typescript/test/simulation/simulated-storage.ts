@@ -74,6 +74,10 @@ export class SimulatedStorage {
     items.forEach(([key, value]) => this.#items.set(key, value));
   }
 
+  listItemKeys(): string[] {
+    return [...this.#items.keys()];
+  }
+
   clearLocalStorage(): void {
     this.#items.clear();
   }
