@@ -4,6 +4,7 @@
 - **Symptom.** An export after the purge still had them.
 - **Cause.** FTS5 records a deletion, and keeps the words until a merge. `PRAGMA secure_delete` does not affect that.
 - **Fix.** Every purge has the instance merge its indexes in steps, and `--before now` then purges again. At first only that purge merged, so a daily purge before a fixed age never erased the words.
+  Another independent test found that the search for the tables used `LIKE`, and so missed `USING FTS5` under `PRAGMA case_sensitive_like`. It now uses `instr`.
 - **Cost.** A purge runs the object, and rewrites its indexes. With a bundle of 0.3.0 it erases the history and exits with 1; at first it reported success.
 - **Test.** `object-store.test.ts`, `ScriptPurgeTest` and `extensions.test.ts`, which has an expected failure for what remains.
 

@@ -214,6 +214,14 @@ test('a database of an earlier release opens beyond the limits, and is checked u
   expect(earlier.reload().file.isChecked).toBe(true);
 });
 
+test('an index that an earlier release has filled under case_sensitive_like is no damage', () => {
+  const copy = createEarlierFile(`
+    CREATE TABLE t (a); CREATE INDEX lowercase ON t (a) WHERE a LIKE 'a%';
+    PRAGMA case_sensitive_like = ON; INSERT INTO t VALUES ('ada'), ('Alan')`);
+
+  expect(new TestDatabase(copy).query('SELECT count(*) FROM t')).toEqual([2]);
+});
+
 test('the constraints of an earlier release still accept writes', () => {
   const earlier = new TestDatabase(
     createEarlierFile(`

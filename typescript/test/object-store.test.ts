@@ -59,19 +59,24 @@ test.each(['keys', 'rows'])(
 const DELETE_COMMAND = `INSERT INTO "a""b" ("a""b", rowid, body) VALUES ('delete', 1, 'confidential')`;
 const DELETE_STATEMENT = 'DELETE FROM "a""b" WHERE rowid = 1';
 
+const CHANGED_PRAGMAS = `
+  PRAGMA case_sensitive_like = ON; PRAGMA reverse_unordered_selects = ON; PRAGMA foreign_keys = OFF;
+  PRAGMA recursive_triggers = ON; PRAGMA legacy_alter_table = ON; PRAGMA ignore_check_constraints = ON;`;
+
 test.each([
-  ['', DELETE_STATEMENT, 0],
-  ['', DELETE_STATEMENT, 30_000],
-  [", content = ''", DELETE_COMMAND, 0],
-  [', content = other', DELETE_COMMAND, 0],
-  [", content = '', contentless_delete = 1", DELETE_STATEMENT, 0],
-])('the steps of a merge erase deleted words of FTS5 (body%s)', (options, deletion, rowCount) => {
+  ['', DELETE_STATEMENT, 0, ''],
+  ['', DELETE_STATEMENT, 0, CHANGED_PRAGMAS],
+  ['', DELETE_STATEMENT, 30_000, ''],
+  [", content = ''", DELETE_COMMAND, 0, ''],
+  [', content = other', DELETE_COMMAND, 0, ''],
+  [", content = '', contentless_delete = 1", DELETE_STATEMENT, 0, ''],
+])('a merge erases deleted words of FTS5 (body%s)', (options, deletion, rowCount, pragmas) => {
   const store = new ObjectStore(owner, [], undefined);
   onTestFinished(() => store.close());
   const copy = new NodeCopy();
   store.executeSql(
-    `CREATE TABLE other (body); CREATE VIRTUAL TABLE first USING fts5 (a, b);
-     CREATE VIRTUAL TABLE "a""b" USING fts5 (body${options});
+    `${pragmas} CREATE TABLE other (body); CREATE VIRTUAL TABLE first USING fts5 (a, b);
+     CREATE VIRTUAL TABLE "a""b" USING FTS5 (body${options});
      INSERT INTO "a""b" (rowid, body) VALUES (1, 'confidential'), (2, 'agenda');
      WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT ${rowCount})
      INSERT INTO "a""b" (rowid, body) SELECT i + 2, 'b' || hex(randomblob(80)) FROM n;

@@ -18,7 +18,7 @@ const UNUSED_ROW_ID = Number.MIN_SAFE_INTEGER;
 const TABLE_QUERY = `
   SELECT name FROM sqlite_schema
   WHERE type = 'table' AND rootpage = 0 AND name || '_config' IN (SELECT name FROM sqlite_schema)
-    AND sql LIKE '%fts5%'`;
+    AND instr(lower(sql), 'fts5')`;
 
 function quoteName(name: string): string {
   return `"${name.replaceAll('"', '""')}"`;

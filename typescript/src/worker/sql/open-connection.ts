@@ -28,6 +28,11 @@ export function isDamageError(error: unknown): error is SqlError {
   return code === capi.SQLITE_CORRUPT || code === capi.SQLITE_NOTADB;
 }
 
+function findProblem(connection: Connection): string | undefined {
+  const result = connection.query('PRAGMA integrity_check(1)')[0]?.[0] as string;
+  return result === 'ok' || VIRTUAL_TABLE_PROBLEM.test(result) ? undefined : result;
+}
+
 /** A half-written b-tree can hide rows without causing an error. */
 function checkIntegrity(connection: Connection): void {
   connection.query('PRAGMA ignore_check_constraints = ON');
@@ -38,16 +43,21 @@ function checkIntegrity(connection: Connection): void {
     PROGRESS_HANDLER,
     0,
   );
-  let problem = 'ok';
+  let problem: string | undefined;
   try {
-    problem = connection.query('PRAGMA integrity_check(1)')[0]?.[0] as string;
+    problem = findProblem(connection);
+    if (problem !== undefined) {
+      // The file does not record this setting, on which an index with LIKE depends.
+      connection.query('PRAGMA case_sensitive_like = ON');
+      problem = findProblem(connection) && problem;
+    }
   } catch (error) {
     if (isDamageError(error) || !(error instanceof SqlError)) {
       throw error;
     }
     console.error('The integrity check of a database is incomplete:', error.message);
   }
-  if (problem !== 'ok' && !VIRTUAL_TABLE_PROBLEM.test(problem)) {
+  if (problem !== undefined) {
     throw new SqlError(`${problem.replaceAll('\n', ' ')}: SQLITE_CORRUPT`, capi.SQLITE_CORRUPT);
   }
 }
