@@ -11,4 +11,5 @@ Open.
 - **Why it is open.** The host does not know which instance retains memory. It would have to discard all of them, with their continuations.
 - **Full logs beside full states,** the other half of that issue, ended no node in two runs with heaps of 256 MiB. 24 writers filled three nodes and overwrote values of 100 kB or 3 MB through a slow bucket,
   an outage and a kill. Reservations peaked at 106% of the budget. The CPUs were shared, so a faster load may go further.
-- **Test.** `RunawayHandlerTest.failsOnlyTheObjectWhoseFieldKeepsGrowing` is expected to fail.
+  The README lists it with the [writing continuations](writing-continuations-end-nodes.md), whose logs do end nodes.
+- **Tests.** `RunawayHandlerTest.failsOnlyTheObjectWhoseFieldKeepsGrowing` is expected to fail, as is the long test of `ApplicationMemoryTest`, whose node reached 512 MiB in 4 of 4 runs.

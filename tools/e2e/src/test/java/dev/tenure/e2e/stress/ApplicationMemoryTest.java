@@ -1,6 +1,7 @@
 package dev.tenure.e2e.stress;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tenure.api.AccessRule;
 import dev.tenure.api.DurableObject;
@@ -13,9 +14,11 @@ import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
 import dev.tenure.harness.cluster.Polling;
+import dev.tenure.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,23 +38,47 @@ class ApplicationMemoryTest {
     }
   }
 
+  /** Adds 20,000 tiny arrays to a field in each request, between as many that are garbage. */
+  @ObjectType(value = "chain", access = AccessRule.Public.class)
+  public static final class Chain implements DurableObject {
+    private final Object[] lastArrays = new Object[2];
+
+    @Override
+    public Response onRequest(Request request) {
+      for (int count = 0; count < 40_000; count++) {
+        lastArrays[count % 2] = new Object[] {count % 2 == 0 ? lastArrays[0] : null};
+      }
+      return Response.noContent();
+    }
+  }
+
+  /** No cgroup enforces the limit. A node that stays below it exhausts its heap instead. */
+  @Test
+  @Tag("long")
+  @ExpectedFailure(message = "the node keeps running within its container")
+  void staysWithinASmallContainerWhileTinyObjectsFillTheHeap(@TempDir Path directory)
+      throws IOException {
+    String javaOptions = "-Xmx307m -Dtenure.processMemoryBytes=" + (512 << 20);
+    try (LocalCluster cluster = startNode(directory, Chain.class, javaOptions)) {
+      LocalNode node = cluster.getNodes().getFirst();
+      assertThatCode(
+              () -> {
+                for (int index = 0; index < 1500; index++) {
+                  requestObject(node, "chain/" + index % 8);
+                  assertThat(NodeMemory.readPeakResident(node)).isLessThan(512);
+                }
+              })
+          .as("the node keeps running within its container")
+          .doesNotThrowAnyException();
+    }
+  }
+
   @Test
   void evictsIdleObjectsWhoseFieldsFillTheHeap(@TempDir Path directory) throws IOException {
-    Path jar = directory.resolve("cache.jar");
-    ApplicationJars.writeJar(jar, List.of(Cache.class));
-    var options =
-        new ClusterOptions(directory)
-            .setNodeCount(1)
-            .setApplicationJar(jar)
-            .setNodeJavaOptions("-Xmx512m -XX:ActiveProcessorCount=2")
-            .addNodeArguments("--idle-timeout", "1h");
-    try (LocalCluster cluster = LocalCluster.start(options)) {
+    try (LocalCluster cluster = startNode(directory, Cache.class, "-Xmx512m")) {
       LocalNode node = cluster.getNodes().getFirst();
       for (int index = 0; index < OBJECT_COUNT; index++) {
-        try (RawConnection connection = RawConnection.connect(node)) {
-          connection.writeRequest("GET /objects/cache/" + index, "");
-          assertThat(connection.readReplyHead().status()).isIn(200, 503);
-        }
+        assertThat(requestObject(node, "cache/" + index)).isIn(200, 503);
       }
 
       Polling.waitUntil(
@@ -64,6 +91,26 @@ class ApplicationMemoryTest {
           });
 
       assertThat(node.readLog()).contains("uses memory that it has not reserved");
+    }
+  }
+
+  private static LocalCluster startNode(Path directory, Class<?> type, String javaOptions)
+      throws IOException {
+    Path jar = directory.resolve("application.jar");
+    ApplicationJars.writeJar(jar, List.of(type));
+    return LocalCluster.start(
+        new ClusterOptions(directory)
+            .setNodeCount(1)
+            .setApplicationJar(jar)
+            .setNodeJavaOptions(javaOptions + " -XX:ActiveProcessorCount=2")
+            .addNodeArguments("--idle-timeout", "1h"));
+  }
+
+  /** Returns the status of a GET. */
+  private static int requestObject(LocalNode node, String objectId) throws IOException {
+    try (RawConnection connection = RawConnection.connect(node)) {
+      connection.writeRequest("GET /objects/" + objectId, "");
+      return connection.readReplyHead().status();
     }
   }
 }

@@ -21,12 +21,16 @@ record NodeMemory(
     Map<String, Long> reserved = fetchReserved(node);
     String histogram = runDiagnosticCommand(node, "GC.class_histogram");
     fetchReserved(node).forEach((purpose, size) -> reserved.merge(purpose, size, Math::max));
-    String status = Files.readString(Path.of("/proc/" + node.getPid() + "/status"));
     return new NodeMemory(
         node.getName(),
         reserved,
         findNumber(HISTOGRAM_TOTAL, histogram) >> 20,
-        findNumber(PEAK_RESIDENT, status) >> 10);
+        readPeakResident(node));
+  }
+
+  static long readPeakResident(LocalNode node) throws IOException {
+    String status = Files.readString(Path.of("/proc/" + node.getPid() + "/status"));
+    return findNumber(PEAK_RESIDENT, status) >> 10;
   }
 
   /** Returns the purposes that hold 1 MiB or more. */

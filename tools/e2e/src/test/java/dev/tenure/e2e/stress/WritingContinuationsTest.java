@@ -11,6 +11,7 @@ import dev.tenure.api.Request;
 import dev.tenure.api.Response;
 import dev.tenure.harness.cluster.ApplicationJars;
 import dev.tenure.harness.cluster.ClusterOptions;
+import dev.tenure.harness.cluster.Directories;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
 import dev.tenure.testing.ExpectedFailure;
@@ -92,7 +93,10 @@ class WritingContinuationsTest {
     Path jar = directory.resolve("writer.jar");
     ApplicationJars.writeJar(jar, List.of(Writer.class));
     for (int round = 0; round < ROUND_COUNT; round++) {
-      runRound(Files.createDirectory(directory.resolve("round" + round)), jar, staticBytes);
+      Path roundDirectory = Files.createDirectory(directory.resolve("round" + round));
+      runRound(roundDirectory, jar, staticBytes);
+      // It has about 400 MB.
+      Directories.deleteRecursively(roundDirectory);
     }
   }
 
