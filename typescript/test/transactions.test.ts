@@ -607,11 +607,14 @@ describe.each(['transaction', 'block'])('woken code in a %s that has read', (kin
     return Promise.all([request(`wakeAndIncrement/${kind},${pauseName}`), answer]);
   }
 
-  test.each(['timer', 'nested', 'immediate', 'poll'])('loses no update: %s', async (pauseName) => {
-    expect(await incrementTwice(pauseName)).toEqual([null, null]);
+  test.each(['timer', 'nested', 'immediate', 'poll', 'compressedCalls'])(
+    'loses no update: %s',
+    async (pauseName) => {
+      expect(await incrementTwice(pauseName)).toEqual([null, null]);
 
-    expect(await request('list')).toEqual({ count: 2 });
-  });
+      expect(await request('list')).toEqual({ count: 2 });
+    },
+  );
 
   test('loses no update if it also resumes unrelated work of that callback', async () => {
     const outcomes = await incrementTwice('withReaction');

@@ -1,5 +1,6 @@
 /** Cloudflare's extensions of `Request` and `Response`, and their conversion to and from messages. */
 import { viewBytes } from '../conversions.js';
+import { runGatedIo } from '../input-gate.js';
 import { checkSize, MAX_PAYLOAD_BYTES, MAX_RESPONSE_BYTES } from '../limits.js';
 import type { BufferedRequest, BufferedResponse } from '../protocol.js';
 import { RefusedError } from '../refused-error.js';
@@ -136,7 +137,7 @@ export async function createResponse({
   const content = STATUSES_WITHOUT_BODY.has(status)
     ? null
     : codec
-      ? await codec.decode(body)
+      ? await runGatedIo(() => codec.decode(body))
       : body;
   const init = { status, headers: createHeadersFromEncoded(headers), webSocket };
   return new Response(content as BodyInit | null, init);

@@ -201,13 +201,18 @@ export const requests: Record<string, Command | undefined> = {
     waiters.splice(0).forEach((wake) => wake());
   },
   /** The argument is `KIND,PAUSE`. */
-  wakeAndIncrement({ ctx, waiters }, argument) {
+  wakeAndIncrement({ ctx, env, waiters }, argument) {
     const { storage } = ctx;
     const [kind, pauseName = ''] = argument.split(',');
     const pauses: Record<string, (() => Promise<unknown>) | undefined> = {
       timer: () => scheduler.wait(400),
       nested: () => storage.transaction(() => scheduler.wait(400)),
       immediate: () => timers.setImmediate(),
+      async compressedCalls() {
+        const stub = env.VAULTS.getByName(`${ctx.id.name ?? ''}-receiver`);
+        await stub.fetch('http://vault/respondCompressed');
+        await stub.fetch('http://vault/respondCompressed');
+      },
       async untracked() {
         waiters.push(() => undefined);
         while (waiters.length > 0) {
@@ -270,6 +275,11 @@ export const requests: Record<string, Command | undefined> = {
       requests.pollAndIncrement?.(scope, ''),
       requests.wakeAndIncrement?.(scope, 'block,timer'),
     ]);
+  },
+  /** Outlasts the gate's grace period. */
+  async respondCompressed() {
+    await scheduler.wait(300);
+    return new Response('text', { headers: { 'content-encoding': 'gzip' } });
   },
   async incrementWithDigest({ ctx: { storage } }) {
     const count = (await storage.get<number>('count')) ?? 0;
