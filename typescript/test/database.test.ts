@@ -4,7 +4,7 @@ import { expectFailure } from '../../tools/testing/src/main/typescript/expect-fa
 import type { Operation } from '../src/worker/protocol.js';
 import { Database, TransactionLostError } from '../src/worker/sql/database.js';
 import { PAGE_BYTES, PageFile } from '../src/worker/sql/page-file.js';
-import { sqlite } from '../src/worker/sql/sqlite.js';
+import { createEarlierFile, damageIndex } from './earlier-file.js';
 import { NodeCopy } from './node-copy.js';
 
 const FILL_NOTES = `
@@ -58,22 +58,6 @@ function createNotes(): TestDatabase {
   const first = new TestDatabase();
   first.commit(FILL_NOTES);
   return first.reload();
-}
-
-/** Returns the pages that SQLite writes without the worker's limits and checks. */
-function createEarlierFile(sql: string): NodeCopy {
-  const database = new sqlite.oo1.DB(':memory:');
-  database.exec(`PRAGMA page_size = ${PAGE_BYTES}; ${sql}`);
-  const bytes = Buffer.from(sqlite.capi.sqlite3_js_db_export(database));
-  database.close();
-  const copy = new NodeCopy();
-  const file = new PageFile((operation) => copy.applyOperations([operation]));
-  for (let index = 0; index < bytes.length / PAGE_BYTES; index++) {
-    file.writePage(index, bytes.subarray(index * PAGE_BYTES, (index + 1) * PAGE_BYTES));
-  }
-  // Undo the mark of a checked file.
-  copy.applyOperations([['overwrite', '\0sql/00000000', 68, Uint8Array.of(0xff)]]);
-  return copy;
 }
 
 test("a worker's first deep recursion commits all of its finished statements, or none", async () => {
@@ -191,10 +175,7 @@ test('a read is no write, whatever its text', () => {
 
 test('a database that an earlier release has damaged gives a clear error', () => {
   const copy = createEarlierFile(FILL_NOTES);
-  const [key = '', page = new Uint8Array()] =
-    copy.listEntries().find(([, bytes]) => bytes[0] === 0x0a) ?? [];
-  // An index page loses its last entry, which no query notices.
-  copy.applyOperations([['overwrite', key, 4, Uint8Array.of((page[4] ?? 0) - 1)]]);
+  damageIndex(copy);
 
   expect(() => new TestDatabase(copy).query('SELECT 1')).toThrow(/is damaged.*tenure restore/);
 });

@@ -5,7 +5,7 @@ import * as timers from 'node:timers';
 import { setImmediate } from 'node:timers/promises';
 import { inspect } from 'node:util';
 import { brotliDecompressSync, gunzipSync } from 'node:zlib';
-import { expect, test, vi } from 'vitest';
+import { expect, onTestFinished, test, vi } from 'vitest';
 import { expectFailure } from '../../tools/testing/src/main/typescript/expect-failure.js';
 import {
   getCurrentContext,
@@ -18,15 +18,22 @@ import { callAsPromise } from '../src/worker/conversions.js';
 import { deleteObject, getConnections } from '../src/worker/modules/tenure-objects.js';
 import { Instance, type ObjectClass } from '../src/worker/objects/instance.js';
 import type { DurableObjectState } from '../src/worker/objects/object-state.js';
-import type { ActivateMessage, WireSocket } from '../src/worker/protocol.js';
+import type { ActivateMessage, Commit, WireSocket } from '../src/worker/protocol.js';
 import { type Context, Section } from '../src/worker/section.js';
+import { Connection as SqlConnection } from '../src/worker/sql/connection.js';
 import { runWhenAdmitted } from '../src/worker/web/promise.js';
+import { createEarlierFile, damageIndex } from './earlier-file.js';
+import type { NodeCopy } from './node-copy.js';
 
 vi.mock('node:timers', { spy: true });
 
 const EMPTY_BLOB = new FrameBlob(Buffer.alloc(0));
 
-function activateInstance(objectClass: ObjectClass, options: Partial<ActivateMessage>) {
+function activateInstance(
+  objectClass: ObjectClass,
+  options: Partial<ActivateMessage>,
+  entries: [string, Uint8Array][] = [],
+) {
   const channel = new Channel(new PassThrough() as unknown as Socket, () => undefined);
   const sendMessage = vi.spyOn(channel, 'sendMessage').mockReturnValue();
   const sendCommit = vi.spyOn(channel, 'sendCommit').mockReturnValue(1000);
@@ -34,7 +41,7 @@ function activateInstance(objectClass: ObjectClass, options: Partial<ActivateMes
     objectClass,
     activation: { t: 'activate', g: 1, type: 'test', name: 'test', sockets: [], ...options },
     blob: EMPTY_BLOB,
-    entries: [],
+    entries,
     channel,
     isAlarmDeletedWithAll: true,
     onClose: () => undefined,
@@ -63,6 +70,53 @@ test('starts no event while its window of commits is full', async () => {
   }
 
   expect(countEvents()).toBe(100);
+});
+
+const FILL_LARGE_TABLE = `
+  CREATE TABLE t (id TEXT PRIMARY KEY, body);
+  WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 100)
+  INSERT INTO t SELECT i, zeroblob(3000) FROM n`;
+
+/** Activates an object whose constructor reads `copy`, and resolves to the rows or the error. */
+async function readDatabase(copy: NodeCopy): Promise<unknown> {
+  let commits: Commit[] = [];
+  const result = await new Promise((resolve) => {
+    function countRows({ storage }: DurableObjectState) {
+      commits = listCommits();
+      resolve(callAsPromise(() => storage.sql.exec('SELECT count(*) AS n FROM t').toArray()));
+    }
+    const objectClass = countRows as unknown as ObjectClass;
+    const { listCommits } = activateInstance(objectClass, {}, copy.listEntries());
+  }).catch(String);
+  commits.forEach(({ ops }) => copy.applyOperations(ops));
+  return result;
+}
+
+test('checks large databases of an earlier release between the tasks of others, and once', async () => {
+  const copies = [0, 1, 2, 3].map(() => createEarlierFile(FILL_LARGE_TABLE));
+  const querySpy = vi.spyOn(SqlConnection.prototype, 'query');
+  onTestFinished(() => querySpy.mockRestore());
+  const countChecks = () => querySpy.mock.calls.filter(([sql]) => sql.includes('integrity')).length;
+  const smallCopy = createEarlierFile('CREATE TABLE t (a)');
+  // Restore the mark of a checked file.
+  smallCopy.applyOperations([['overwrite', '\0sql/00000000', 68, Uint8Array.of(0)]]);
+
+  const reads = copies.map(readDatabase);
+  await reads[0];
+  expect(await readDatabase(smallCopy)).toEqual([{ n: 0 }]);
+  expect(countChecks()).toBeLessThan(copies.length);
+
+  const results = [...(await Promise.all(reads)), ...(await Promise.all(copies.map(readDatabase)))];
+  expect(results).toEqual(Array(2 * copies.length).fill([{ n: 100 }]));
+  expect(countChecks()).toBe(copies.length);
+});
+
+test('a large damaged database gives a clear error in each activation', async () => {
+  const copy = createEarlierFile(FILL_LARGE_TABLE);
+  damageIndex(copy);
+
+  expect(await readDatabase(copy)).toMatch(/is damaged.*tenure restore/);
+  expect(await readDatabase(copy)).toMatch(/is damaged.*tenure restore/);
 });
 
 test('lists the oldest connection first, in whatever order they have resumed', async () => {

@@ -21,6 +21,11 @@ let maxMemoryBytes = Infinity;
 /** `generation` is 0 between the tasks of objects. */
 export function recordRunningGeneration(generation: number): void {
   memory[GENERATION_INDEX] = generation;
+  recordProgress();
+}
+
+/** Restarts the handler timeout. */
+export function recordProgress(): void {
   memory[PROGRESS_INDEX] = ++progress;
 }
 

@@ -12,6 +12,7 @@ import {
 } from '../memory-guard.js';
 import type { ActivateMessage, Commit, Failure, Result } from '../protocol.js';
 import type { Origin } from '../section.js';
+import { enqueueCheck } from '../sql/check-queue.js';
 import { ObjectStore } from '../storage/object-store.js';
 import { getMaxMemoryBytes, recordRunningGeneration } from '../watchdog.js';
 import { CommitWindow } from './commit-window.js';
@@ -60,6 +61,7 @@ export class Committer implements GateOwner, Suspect {
   #event: { readonly id: number; readonly finish: EventFinisher | undefined } | undefined;
   #lastSequence = 0;
   #wasBusy = false;
+  #isCheckPending = false;
   #isTaskRunning = false;
   #isCommitScheduled = false;
   #closeReason: string | undefined;
@@ -86,6 +88,11 @@ export class Committer implements GateOwner, Suspect {
       // The node loads no larger state.
       getMaxMemoryBytes() / 2,
     );
+    if (this.store.needsSeparateCheck) {
+      this.#isCheckPending = true;
+      this.#updateGate();
+      enqueueCheck(() => this.#checkDatabase());
+    }
   }
 
   get isClosed(): boolean {
@@ -192,7 +199,7 @@ export class Committer implements GateOwner, Suspect {
     if (this.#separateResults.length > 0) {
       this.#scheduleCommit();
     } else {
-      this.gate.setPaused(this.#window.isFull);
+      this.#updateGate();
     }
   }
 
@@ -216,6 +223,20 @@ export class Committer implements GateOwner, Suspect {
     forgetSuspect(this);
     this.#releaseWaiters = [];
     this.#retentions.forEach(({ cancel }) => cancel?.());
+  }
+
+  /** Precedes the instance's first task. Its commit opens the gate. */
+  #checkDatabase(): void {
+    this.#isCheckPending = false;
+    if (!this.isClosed) {
+      recordRunningGeneration(0);
+      this.store.checkDatabase();
+      this.#commit();
+    }
+  }
+
+  #updateGate(): void {
+    this.gate.setPaused(this.#window.isFull || this.#isCheckPending);
   }
 
   #prepareAccess(): void {
@@ -321,7 +342,7 @@ export class Committer implements GateOwner, Suspect {
     if (this.#window.needsCheckpoint) {
       this.#sendCommit({ event: undefined, ops: [], results: [], wantsRelease: true });
     }
-    this.gate.setPaused(this.#window.isFull);
+    this.#updateGate();
   }
 
   #sendCommit(content: Omit<Commit, 'g' | 'sequence' | 'isBusy'>): void {

@@ -1,4 +1,5 @@
 /** Opens a stored database, unless it is damaged. */
+import { recordProgress } from '../watchdog.js';
 import { Connection } from './connection.js';
 import type { PageFile } from './page-file.js';
 import { capi, functions, SqlError, wasm } from './sqlite.js';
@@ -12,13 +13,14 @@ const SCHEMA_LIMITS = [
 const MAX_STORED_PATTERN_BYTES = 1000;
 const PATTERN_QUERY = "SELECT sql FROM sqlite_schema WHERE sql LIKE '%like%' OR sql LIKE '%glob%'";
 
-/** Well below the default `--handler-timeout`. The check starts with the structure of the b-trees. */
+/** Replaces `--handler-timeout`. The check starts with the structure of the b-trees. */
 const CHECK_TIMEOUT_MILLIS = 3000;
 const PROGRESS_INTERVAL_STEPS = 10_000;
 let checkDeadlineMillis = 0;
-const PROGRESS_HANDLER = wasm.installFunction('i(p)', () =>
-  Number(performance.now() > checkDeadlineMillis),
-);
+const PROGRESS_HANDLER = wasm.installFunction('i(p)', () => {
+  recordProgress();
+  return Number(performance.now() > checkDeadlineMillis);
+});
 
 /** SQLite checks these last. An application can make them inconsistent, and can rebuild them. */
 const VIRTUAL_TABLE_PROBLEM = /fts5|^In RTree/i;

@@ -28,6 +28,9 @@ const PAGE_MEMORY_BYTES = STORED_PAGE_BYTES + ENTRY_MEMORY_BYTES;
 /** Covers the node's estimate for an instance, and lets the limit of the file change in steps. */
 const MEMORY_STEP_BYTES = 256 * PAGE_MEMORY_BYTES;
 
+/** The integrity check of a smaller database takes a few milliseconds, and is part of its first use. */
+const MIN_SEPARATE_CHECK_BYTES = 256 << 10;
+
 /** Stored, because it must outlast a hibernation. It belongs to the sockets, and not to storage. */
 export const AUTO_RESPONSE_KEY = '\0autoResponse';
 
@@ -113,6 +116,10 @@ export class ObjectStore {
 
   get #entryMemoryBytes(): number {
     return this.#entries.byteCount + this.#entries.count * ENTRY_MEMORY_BYTES;
+  }
+
+  get needsSeparateCheck(): boolean {
+    return this.#file.byteCount >= MIN_SEPARATE_CHECK_BYTES && !this.#file.isChecked;
   }
 
   get savepointCount(): number {
@@ -254,6 +261,16 @@ export class ObjectStore {
         this.#owner.abort(error);
       }
       throw error;
+    }
+  }
+
+  /** Opens the database, and writes that it is checked. A failure is left for its first use. */
+  checkDatabase(): void {
+    try {
+      this.#getDatabase().getByteCount();
+      this.#file.markChecked();
+    } catch (error) {
+      console.error('A database cannot be opened:', error);
     }
   }
 
