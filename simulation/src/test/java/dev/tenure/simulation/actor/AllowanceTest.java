@@ -19,6 +19,7 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -209,6 +210,25 @@ class AllowanceTest {
 
     assertThat(countAfterBlockedWrite(Duration.ofSeconds(6))).isEqualTo("2");
     assertThat(fleet.getEventCount("handler_timed_out")).isZero();
+  }
+
+  @Test
+  void leavesTheQueueForTheAllowanceWhenItsNodeShutsDown() {
+    earlierWaiterCount = 9;
+    var stoppedWithin30Seconds = new AtomicBoolean();
+    var isStopped = new AtomicBoolean();
+    blockedAction =
+        caller -> {
+          var owner = fleet.findOwner(FIRST);
+          fleet.world.schedule(0, () -> owner.shutDown(() -> isStopped.set(true)));
+          fleet.world.schedule(
+              Duration.ofSeconds(30).toNanos(), () -> stoppedWithin30Seconds.set(isStopped.get()));
+          caller.writeLargeValue();
+        };
+
+    countAfterBlockedWrite(Duration.ofSeconds(6));
+
+    assertThat(stoppedWithin30Seconds).isTrue();
   }
 
   @Test

@@ -306,6 +306,9 @@ public final class ObjectTurn implements Turn {
     TurnAllowance allowance = runtime.getMemory().getAllowance();
     if (allowance != null) {
       allowance.releaseIfIdle();
+      if (actor.isStopping()) {
+        allowance.markStopping();
+      }
     }
     scheduleAllowanceCheck();
   }

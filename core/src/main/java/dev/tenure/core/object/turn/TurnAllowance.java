@@ -32,6 +32,7 @@ final class TurnAllowance {
   private final AtomicInteger remainingIdleChecks = new AtomicInteger();
   private final AtomicInteger waitPeriodCount = new AtomicInteger();
   private volatile Reservation reservation;
+  private volatile boolean isStopping;
   private boolean isOverdrawn;
 
   /** The node's replies, and up to an allowance of its other output, at the first overdraft. */
@@ -96,7 +97,7 @@ final class TurnAllowance {
       grantTotal = budget.getAllowanceGrantTotal();
       waitPeriodCount.incrementAndGet();
       scheduler.blockTurnUntil(() -> granted.get() != null, MemoryAccount.WAIT_TIMEOUT_NANOS);
-    } while (granted.get() == null && budget.getAllowanceGrantTotal() != grantTotal);
+    } while (granted.get() == null && !isStopping && budget.getAllowanceGrantTotal() != grantTotal);
     if (!wait.tryCancel()) {
       // Another thread may be between the grant and its callback.
       while (granted.get() == null) {
@@ -110,6 +111,11 @@ final class TurnAllowance {
   /** Returns how many periods of its one wait on a thread the turn has started. Thread: any. */
   int getWaitPeriodCount() {
     return waitPeriodCount.get();
+  }
+
+  /** Ends a wait after its current period, because the object's stop waits for it. Thread: any. */
+  void markStopping() {
+    isStopping = true;
   }
 
   boolean isOverdrawn() {
