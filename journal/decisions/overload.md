@@ -54,6 +54,9 @@ clearly apart. The first two attempts measured the generator instead: on the nod
 The connection limit was checked on the I/O threads, so sockets that waited for a busy thread were not counted. It is now checked
 where they are accepted, and follows from the open-file limit, as does the number of unauthenticated peer connections.
 
+The reserve does not grow with the fleet. Peers can use whatever `--max-connections` leaves, about 160,000 descriptors with the systemd unit, so the reserve matters only where the limit is tight.
+A larger one would lower the documented 100,000 connections there, and would not help once clients hold the descriptors.
+
 ## A crowd of quiet clients
 
 At 75,000 `whiteboard` writes/s on 32 cores the cluster collapsed: confirm p50 106 s, the shards at 2 cores, the HTTP threads busy.
