@@ -8,4 +8,4 @@
   The unrelated object then waited 1.8 s and 1.7 s, in one run.
 - **Failed attempt.** With a fixed pause of a quarter of the check, it waited 6.0 s, probably behind the states that the node was still sending. The pause now grows while the worker is busy.
 - **Cost.** One check still occupies the worker for up to 3 s. A thread would avoid that, but needs a second SQLite instance within the worker's memory. The mark is one write, for which the first read waits.
-- **Test.** `instance.test.ts`.
+- **Test.** `instance.test.ts` and `database.test.ts`.

@@ -4,8 +4,11 @@ import { expectFailure } from '../../tools/testing/src/main/typescript/expect-fa
 import type { Operation } from '../src/worker/protocol.js';
 import { Database, TransactionLostError } from '../src/worker/sql/database.js';
 import { PAGE_BYTES, PageFile } from '../src/worker/sql/page-file.js';
+import { recordProgress } from '../src/worker/watchdog.js';
 import { createEarlierFile, damageIndex } from './earlier-file.js';
 import { NodeCopy } from './node-copy.js';
+
+vi.mock('../src/worker/watchdog.js', { spy: true });
 
 const FILL_NOTES = `
   CREATE TABLE notes (id TEXT PRIMARY KEY, body);
@@ -193,6 +196,15 @@ test('a database of an earlier release opens beyond the limits, and is checked u
   earlier.commit('INSERT INTO t VALUES (1)');
 
   expect(earlier.reload().file.isChecked).toBe(true);
+});
+
+test('an integrity check reports its progress to the watchdog', () => {
+  const earlier = new TestDatabase(createEarlierFile(FILL_NOTES.replace('500', '2000')));
+  vi.mocked(recordProgress).mockClear();
+
+  earlier.query('SELECT 1');
+
+  expect(recordProgress).toHaveBeenCalled();
 });
 
 test('an index that an earlier release has filled under case_sensitive_like is no damage', () => {
