@@ -20,12 +20,15 @@ class OutageEndScenarioTest {
 
   @BeforeAll
   static void runOutage() {
-    List<PhaseResult> results =
-        new OverloadRun(new OverloadModel(4, 667, 1), 1)
-            .run(Scenario.OUTAGE, Duration.ofSeconds(60), Duration.ofSeconds(40));
+    List<PhaseResult> results = runOutageWithSeed(1);
     steadyState = results.get(0);
     outage = results.get(1);
     recovery = results.get(2);
+  }
+
+  private static List<PhaseResult> runOutageWithSeed(long seed) {
+    return new OverloadRun(new OverloadModel(4, 667, 1), seed)
+        .run(Scenario.OUTAGE, Duration.ofSeconds(60), Duration.ofSeconds(40));
   }
 
   @Test
@@ -50,6 +53,12 @@ class OutageEndScenarioTest {
     assertThat(recovery.getEventCount("simulated_queue_timeout"))
         .as("the requests that the store dropped")
         .isLessThan(50);
+  }
+
+  /** With this seed, the recoverer's first read succeeds over 0.5 s after its first write. */
+  @Test
+  void oneNodeRecoversTheBacklogIfWritesReturnBeforeReads() {
+    assertThat(runOutageWithSeed(28).getLast().getEventCount("recovery_started")).isOne();
   }
 
   /** No node is lost, so only the backlog loads the store. */

@@ -29,6 +29,9 @@ final class LogRecovery implements Cancellable {
   /** A full segment at a node's share of a busy bucket takes a few seconds. */
   private static final long TRANSFER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** An outage paces reads, so the first one may succeed this long after the revocation's write. */
+  private static final long READ_OUTAGE_GRACE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final RecoveryContext context;
   private final ClusterContext cluster;
   private final StoredLease revoked;
@@ -100,11 +103,18 @@ final class LogRecovery implements Cancellable {
         permit.isHeld() || cluster.recoveryBucket().isCongested()
             ? TRANSFER_TIMEOUT_NANOS
             : cluster.config().suspicionTimeout().toNanos() / 2;
-    return !context.isInOutage()
+    return (!context.isInOutage() || mayOutageHaveEnded())
         && !isWaitingForDisks()
         && !permit.isAwaited()
         && fence.getDamage() == null
         && (getStallNanos() < timeoutNanos || (selection != null && !selection.isComplete()));
+  }
+
+  /** A standby that repeats a backlog's uploads would overload a store that has just returned. */
+  private boolean mayOutageHaveEnded() {
+    return hasBacklog()
+        && !cluster.recoveryBucket().getWriteProgress().isOutage()
+        && cluster.getNowNanos() - startNanos < READ_OUTAGE_GRACE_NANOS;
   }
 
   /** Whether the entries need more than the final segment. */
