@@ -2,9 +2,9 @@
 
 - **Found by** an independent test.
 - **Symptom.** With 12 databases of 32 MB that 0.3.0 had written, an unrelated object waited 11.7 s after the deploy, and 8.4 s after a restart.
-  With `--handler-timeout 2s`, a database of 130 MB ended its worker at each activation.
-- **Cause.** The checks ran back to back inside the objects' handlers, and only a write marked a database as checked.
-- **Fix.** From 256 KiB, a check precedes the instance's first task, in a queue that pauses after each. A transaction of its own stores the mark. The watchdog does not count a check, which has its own timeout.
+  With `--handler-timeout 2s`, a database of 130 MB ended its worker at each activation. So did an FTS5 table of 144 MB with the default timeout.
+- **Cause.** The checks ran back to back inside the objects' handlers, and only a write marked a database as checked. FTS5's check overran the timeout, and its result was ignored.
+- **Fix.** From 256 KiB, a check precedes the instance's first task, in a queue that pauses after each. A transaction of its own stores the mark. The watchdog does not count a check, which has its own timeout. The check skips virtual tables, but not the tables that store them.
   The unrelated object then waited 1.8 s and 1.7 s, in one run.
 - **Failed attempt.** With a fixed pause of a quarter of the check, it waited 6.0 s, probably behind the states that the node was still sending. The pause now grows while the worker is busy.
 - **Cost.** One check still occupies the worker for up to 3 s. A thread would avoid that, but needs a second SQLite instance within the worker's memory. The mark is one write, for which the first read waits.

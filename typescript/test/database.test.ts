@@ -2,6 +2,7 @@
 import { expect, onTestFinished, test, vi } from 'vitest';
 import { expectFailure } from '../../tools/testing/src/main/typescript/expect-failure.js';
 import type { Operation } from '../src/worker/protocol.js';
+import { Connection } from '../src/worker/sql/connection.js';
 import { Database, TransactionLostError } from '../src/worker/sql/database.js';
 import { PAGE_BYTES, PageFile } from '../src/worker/sql/page-file.js';
 import { recordProgress } from '../src/worker/watchdog.js';
@@ -205,6 +206,21 @@ test('an integrity check reports its progress to the watchdog', () => {
   earlier.query('SELECT 1');
 
   expect(recordProgress).toHaveBeenCalled();
+});
+
+test('an integrity check skips virtual tables', () => {
+  const copy = createEarlierFile(`
+    CREATE TABLE t (a); CREATE VIRTUAL TABLE words USING fts5 (a);
+    CREATE VIRTUAL TABLE boxes USING rtree (id, x0, x1);
+    INSERT INTO words VALUES ('indexed'); UPDATE words_content SET c0 = 'changed';
+    INSERT INTO boxes VALUES (1, 0, 1); DELETE FROM boxes_rowid`);
+  const querySpy = vi.spyOn(Connection.prototype, 'query');
+  onTestFinished(() => querySpy.mockRestore());
+
+  expect(new TestDatabase(copy).query("SELECT rowid FROM words ('indexed')")).toEqual([1]);
+
+  const index = querySpy.mock.calls.findIndex(([sql]) => sql.includes('integrity'));
+  expect(querySpy.mock.results[index]?.value).toEqual([['ok']]);
 });
 
 test('an index that an earlier release has filled under case_sensitive_like is no damage', () => {

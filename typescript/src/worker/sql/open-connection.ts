@@ -22,9 +22,6 @@ const PROGRESS_HANDLER = wasm.installFunction('i(p)', () => {
   return Number(performance.now() > checkDeadlineMillis);
 });
 
-/** SQLite checks these last. An application can make them inconsistent, and can rebuild them. */
-const VIRTUAL_TABLE_PROBLEM = /fts5|^In RTree/i;
-
 export function isDamageError(error: unknown): error is SqlError {
   const code = SqlError.getCode(error);
   return code === capi.SQLITE_CORRUPT || code === capi.SQLITE_NOTADB;
@@ -32,11 +29,14 @@ export function isDamageError(error: unknown): error is SqlError {
 
 function findProblem(connection: Connection): string | undefined {
   const result = connection.query('PRAGMA integrity_check(1)')[0]?.[0] as string;
-  return result === 'ok' || VIRTUAL_TABLE_PROBLEM.test(result) ? undefined : result;
+  return result === 'ok' ? undefined : result;
 }
 
 /** A half-written b-tree can hide rows without causing an error. */
 function checkIntegrity(connection: Connection): void {
+  // This skips virtual tables, which an application can make inconsistent and can rebuild.
+  // FTS5 would tokenize all documents, with few calls of the progress handler.
+  functions.sqlite3_drop_modules(connection.pointer, 0);
   connection.query('PRAGMA ignore_check_constraints = ON');
   checkDeadlineMillis = performance.now() + CHECK_TIMEOUT_MILLIS;
   functions.sqlite3_progress_handler(

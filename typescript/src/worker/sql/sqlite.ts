@@ -12,6 +12,7 @@ interface SqliteFunctions {
   sqlite3_txn_state(database: Pointer, schema: Pointer): number;
   sqlite3_limit(database: Pointer, category: number, value: number): number;
   sqlite3__wasm_db_config_ip(database: Pointer, option: number, value: number, result: 0): number;
+  sqlite3_drop_modules(database: Pointer, keptNames: 0): number;
   sqlite3_progress_handler(
     database: Pointer,
     interval: number,
