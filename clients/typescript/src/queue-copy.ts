@@ -65,11 +65,7 @@ export class QueueCopy<Sender extends QueueSender = QueueSender> {
   }
 
   get isPending(): boolean {
-    return this.queue.size > 0 && !this.isHeld;
-  }
-
-  get isHeld(): boolean {
-    return this.queue.getProgress().holdCause !== undefined;
+    return this.queue.size > 0 && this.queue.getProgress().holdCause === undefined;
   }
 
   /** Whether the application has resent or discarded all writes, which were held. */

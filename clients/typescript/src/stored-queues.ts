@@ -678,9 +678,7 @@ export class StoredQueues {
   /** Returns those that may follow the queues `ownedIds`: all of one lock, or none. */
   #selectAdoptable<Queue extends OrderedQueue>(queues: Queue[], ownedIds: string[]): Queue[] {
     // A shorter copy does not stand for its record, which this page loads when the copy is finished.
-    const completeIds = ownedIds.filter(
-      (id) => !this.#foreignTimes.has(id) || this.#copies.get(id)?.isHeld,
-    );
+    const completeIds = ownedIds.filter((id) => !this.#foreignTimes.has(id));
     const availableIds = [...completeIds, ...queues.map(({ clientId }) => clientId)];
     const blocked = queues.find(({ predecessorIds, createdAtMillis }) =>
       predecessorIds?.some(

@@ -59,15 +59,13 @@ test.each([136, 2037, 3013])(
   },
 );
 
-// A tab has a shorter copy of a queue, and finds that queue's successor in the store.
-test('sends no edit ahead of one that another tab has resumed', async () => {
-  await expect(runFaults(101, [LIBRARY_CODE], true)).resolves.not.toHaveLength(0);
-});
-
-test('keeps the order of strings that several tabs resume under faults', () =>
-  expectFailure('wrong order', async () => {
-    await runFaults(590, [LIBRARY_CODE], true);
-  }));
+// A tab has a shorter copy of a queue, pending or held, and finds that queue's successor in the store.
+test.each([101, 590])(
+  'sends no edit ahead of one that another tab has resumed, in seed %i',
+  async (seed) => {
+    await expect(runFaults(seed, [LIBRARY_CODE], true)).resolves.not.toHaveLength(0);
+  },
+);
 
 test('repeats the history of a seed', async () => {
   expect(await runFaults(1)).toEqual(await runFaults(1));
