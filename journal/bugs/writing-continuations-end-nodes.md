@@ -33,5 +33,7 @@ Open.
 - **Wrong guess.** One dump had 182 MiB live while ZGC used 252, which suggested partly empty pages. The collector's own statistics of a later failure showed only 24 MiB of garbage, and 221 MiB live,
   of which 100 MiB were 17 large arrays besides the static one. Limiting the local turns did not help, so the next suspects are the copies on followers and in transit.
   G1 is no fix either, and a node measures its untracked memory only with ZGC.
+- **Reserving before the copy** [fixed another case](waiting-handlers-held-copies.md), but not this one. Without the static array, round 52 ended a node before that fix, and round 54 after it.
+  With the array, 3 of 6 rounds did. In the last samples of those nodes, `output` held 48 to 68 MiB of replies, and all reservations 139 to 157 of 164 MiB. Nodes that survived peaked at 198.
 - **Not tried.** Reserving every copy of a write, on its followers too, and making a reply wait for the caller's memory.
-- **Test.** `WritingContinuationsTest` (long) is expected to fail beside the static array of 48 MB, and must pass without it. It repeats the load on new clusters until a node ends, at most 150 times.
+- **Test.** `WritingContinuationsTest` (long) is expected to fail, with and without the static array of 48 MB. It repeats the load on new clusters until a node ends, at most 150 times.

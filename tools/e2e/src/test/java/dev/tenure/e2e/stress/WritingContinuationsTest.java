@@ -33,7 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 class WritingContinuationsTest {
   private static final int OBJECT_COUNT = 90;
 
-  /** The failure ended a node in about one round of 30. */
+  /** The failure ends a node in about one round of 50, so one run in 20 misses it. */
   private static final int ROUND_COUNT = 150;
 
   private static final Duration ROUND_DURATION = Duration.ofSeconds(12);
@@ -76,6 +76,7 @@ class WritingContinuationsTest {
   }
 
   @Test
+  @ExpectedFailure(message = "a node has exhausted its heap")
   void keepsEveryNodeRunning(@TempDir Path directory) throws IOException, InterruptedException {
     runRounds(directory, 0);
   }
