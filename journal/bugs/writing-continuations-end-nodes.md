@@ -36,4 +36,4 @@ Open.
 - **Reserving before the copy** [fixed another case](waiting-handlers-held-copies.md), but not this one. Without the static array, round 52 ended a node before that fix, and round 54 after it.
   With the array, 3 of 6 rounds did. In the last samples of those nodes, `output` held 48 to 68 MiB of replies, and all reservations 139 to 157 of 164 MiB. Nodes that survived peaked at 198.
 - **Not tried.** Reserving every copy of a write, on its followers too, and making a reply wait for the caller's memory.
-- **Test.** `WritingContinuationsTest` (long) is expected to fail, with and without the static array of 48 MB. It repeats the load on new clusters until a node ends, at most 150 times.
+- **Test.** `WritingContinuationsTest` (long) is expected to fail, with and without the static array of 48 MB. It repeats the load on new clusters until a node ends, at most 400 times.

@@ -33,8 +33,8 @@ import org.junit.jupiter.api.io.TempDir;
 class WritingContinuationsTest {
   private static final int OBJECT_COUNT = 90;
 
-  /** The failure ends a node in about one round of 50, so one run in 20 misses it. */
-  private static final int ROUND_COUNT = 150;
+  /** The failure ends a node in about one round of 50, and the test stops at the first. */
+  private static final int ROUND_COUNT = 400;
 
   private static final Duration ROUND_DURATION = Duration.ofSeconds(12);
 
