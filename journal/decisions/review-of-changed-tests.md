@@ -37,7 +37,7 @@ new one is as strict. Each **weaker** item went to its author. A second reading,
 | `erasure.md`, `load-balancers.md`, `typescript.md` | Words in FTS5 indexes, two kinds of name behind nginx, new differences from `workerd` | Weaker; listed | Caveats for open bugs, which are now known issues too. |
 | `health.md`, `api.md`, `offline-store.md`, `erasure.md`, `import-export.md`, `typescript.md` | A node without the bucket leaves ensembles; a mirror may get the whole state; a client waits for its store; keys are refused after a forced deletion; a cut keeps a handler's erasure; each version has the workers' memory limit | Weaker, on purpose | Each is the cost of a fix. The changelog has them, and the cut's is a known issue. |
 | `Operator`, `FinalCheck` | A restored cluster may lack a pending deletion; `release` precedes a repair | As strict | The first follows the product, and `checkCut` still demands every earlier write. |
-| `typescript.md`: transactions | Code that a `storage.transaction` wakes may run before its end, and a rollback then resets the object | Weaker | No other event was to run meanwhile. It needs a known issue. |
+| `typescript.md`: transactions | Code that a `storage.transaction` wakes may run before its end, and a rollback then resets the object | Weaker; listed | No other event was to run meanwhile. It is now a known issue. |
 | `limits.md`, `http.md`, and the other pages | Past senders do not count; the same 40,000 keys | As strict | No documented limit is lower. The new limits on SQL patterns and depth are Cloudflare's. |
 
 ## Third reading, through commit `6cb359c1`
@@ -48,7 +48,7 @@ Where a form looked weaker, it ran the earlier one on that day's code. **Intende
 | Test | Change | Verdict | Reason, or remedy |
 |---|---|---|---|
 | `OverloadScenarioTest` | 100 seeds became 10 | Weaker; restored as a long test | Seeds 11 to 100 pass in all six scenarios, in 167 s on four busy cores. `LongOverloadScenarioTest` runs them. |
-| `OutageEndScenarioTest` | Under 50 timeouts only if no node is lost | Weaker; restored | With a lost node, five seeds have 0 to 4. |
+| `OutageEndScenarioTest` | Under 50 timeouts only if no node is lost | Weaker; restored | Five seeds had 0 to 4 with a lost node, but [a third of the seeds of a later build failed](../bugs/outage-end-overflows-the-store.md). The fourth reading has the rest. |
 | `ImageRefreshTest` | No restart after a purge | Weaker; restored by its author | |
 | `database.test.ts`, recursion | Keeps its statements only after an interruption | Weaker; expected failure | The earlier form failed 3 of 3 runs, and passes with the check of 64 KiB. The known issue now includes it. |
 | `RestartsBesideBucketLoss` | With two zones, the restarts wait for the zone's timeout | Weaker; a known issue | Without the wait, 1 of 112 such seeds stalls: all processes that the follower knows have ended. `FollowerWithoutBucketTest` has that expected failure. |
@@ -66,3 +66,24 @@ Where a form looked weaker, it ran the earlier one on that day's code. **Intende
 | `MemoryStressTest` | A blocking socket in place of the JDK's WebSocket | As strict | The timeout and the accepted answers are the same, and a silent node still fails it. |
 | `ObjectFleet.loseWrites`, `extensions.test.ts` (SIGSTOP) | Wait until the fault is complete | As strict | |
 | `BlockedReloadTest`, `SalvageEditTest`, `CongestedRecoveryTest`, `HibernationInOutageTest`, `BucketSessionTest`, `ReplacedHistoryTest`, `holds.pml`, and the others | More cases, lower bounds, or new signatures | As strict | |
+
+## Fourth reading, through commit `802b09c0`
+
+A further independent model read every later change to an existing test, simulated fault, harness or Spin model. None is weaker without a reason.
+
+| Test | Change | Verdict | Reason, or remedy |
+|---|---|---|---|
+| The overload model | Writes are hedged up to 64 KiB, not 2 MiB | The first form was wrong; as strict | One byte stands for 32, so that is a real node's 2 MiB. Other simulations have the scale 1. With the unscaled limit and the later fix of the recoverer's reports, the whole class passes too, and seeds 1 to 12 drop 7, 0, 33, 44, 0, 117, 0, 0, 0, 18, 9 and 3 requests. |
+| `OutageEndScenarioTest` | The bound of 50 dropped requests became an expected failure | Weaker; restored | Its seed, load, capacity and bound are the original ones. |
+| `transactions.test.ts`, woken code | Cases for blocks and for the reset were removed with a fix | Weaker; restored | They returned when that fix was undone. Its own cases left with it; compression, polling and nested sections are expected failures. |
+| `offline-store.test.ts`, strings | A small write in place of 1.1 MB; `advanceTime` in place of `sleep` | As strict | Both earlier forms pass on this code. `advanceTime` runs more timers. |
+| `faults.test.ts` | Seeds 101, 590 and 2037 must pass | Stricter | The resume runs draw few held writes, and seeds 249 and 305 still fail. Those are known issues with scripted tests. |
+| `connector.test.ts` | A constant in place of random jitter | As strict | Without jitter, the client rightly replaces the hedge before the timeout that the test is about. The assertions are unchanged. |
+| `MemoryStressTest` | The steady readers have their own TLS context | As strict | They had blocked on the test's own monitors for 27 s, and so were not steady. Their rates and checks are unchanged. |
+| `WritingContinuationsTest` (long) | The case without a static array is an expected failure; 400 rounds, not 150 | Weaker; a known issue | It ends a node in about one round of 50, with or without the last fix. The load and the assertion are unchanged. |
+| `RestoreDuringReloadTest` | Uses up the overdraft first | Intended | The reload must wait for memory, which the test asserts. |
+| `LostHeadTest` | The creator keeps getting requests | Stricter | Its search could otherwise be abandoned. |
+| `creators.pml` | The owner may move | Stricter | A mutation shows the excluded move, which is a known issue. |
+| The benchmark's `Board` | Closes its sockets before the final read | As strict | It does so only without pending writes, and compares the same state. |
+| `BucketFaults`, `SimulatedBucket`, `edit-ledger.ts`, `fault-run.ts`, `OutageRun` | More faults and checks; a shorter final timeout | Stricter | The defaults are unchanged. |
+| `ReplacementTest`, `OldPositionTest`, `PartialFailureScenarioTest`, `AccessTest`, `LookupCostTest`, `object-store.test.ts`, and the others | Parameters, shared helpers, more cases | As strict | Each keeps its earlier case with the same values. |
