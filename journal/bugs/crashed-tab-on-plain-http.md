@@ -1,4 +1,4 @@
-# A tab that crashes on plain HTTP loses its edits (open)
+# A tab that crashes on plain HTTP lost its edits
 
 **Found by** a reading of the code and the docs, by a model.
 
@@ -19,4 +19,4 @@ A request that queues only the deletion, and opens the database after it, might 
 
 **Test.** `unsent-edits.test.ts`, "sends the edits of a crashed tab on plain HTTP", is expected to fail.
 
-**Later.** No test of this entry is an expected failure any more.
+**Fixed later.** Without Web Locks, a tab now has [a lease on its writes](../../docs/guide/offline-store.md#tabs-and-order). No test of this entry is an expected failure.

@@ -5,9 +5,9 @@
 - **Cause.** A read's `whenDone` that lacked memory discarded the instance.
 - **Tried and undone.** It ended only the read-only continuations. That [left fields wrong](dropped-continuation-kept-its-instance.md).
 - **Fix.** It may exceed its pool, like a continuation that writes.
-- **Still open.** On a node that is over its budget, it can lack memory even so. It has then run in part, and only a new instance has consistent fields.
+- **What remained.** On a node that is over its budget, it can lack memory even so. It has then run in part, and only a new instance has consistent fields.
   In three runs of the original load, 42 of 42, 41 of 45 and 85 of 85 POSTs ran a continuation.
 - **A later attempt** made handlers wait for memory, and [was undone](memory-shortage-discarded-instances.md).
 - **Tests.** `ReadShortageTest.continuationOfAReadExceedsItsPoolAndKeepsTheInstance`. `keepsTheInstanceOfAReadOnANodeThatIsOverItsBudget` is expected to fail.
 
-**Later.** No test of this entry is an expected failure any more.
+**Fixed later.** An instance with waiting continuations now has an [allowance](../../docs/operations/memory.md#allowance), and both tests pass.
