@@ -21,4 +21,8 @@ A load now counts the payloads, and adds the decided ones. The test is "keeps a 
 **Open.** A tab that still holds a write that the other has decided saves it again, as in 0.3.0. Skipping that save needs the identity of each decided write, because a decision renumbers the others.
 The expected failure is "forgets a discarded write of a string although the other tab saves last".
 
+**Open, and caused by the second fix.** An independent test in Chromium resumed `[A, B]`, where A is unstored and follows the stored queue X, and B is stored and older than X. A gets B's time minus 1, and overtakes X: 3 times of 3, and never on 0.3.0.
+The array's order, A's predecessor and the stored times form a cycle. Not chaining the strings beside a younger stored queue would, by reading, reverse one tab's strings whenever another tab has written since, so it was not tried. The fix stays, because its bug needs only one tab.
+The expected failure is "sends an unstored string after its predecessor".
+
 **Seeds 1 to 600 with strings,** without 174: 8 failed before these fixes and that of the unsaved `suspend()`, and only 249, one of those, fails after them.

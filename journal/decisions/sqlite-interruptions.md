@@ -10,7 +10,7 @@ An independent test corrupted 35 of 60 databases with a recursive handler.
 | Other databases | Reset their objects; open them again | Open them again, with their pragmas and last rowid. Only one with uncommitted writes is reset. |
 | Limits | All of `workerd`'s; those that bound recursion | The latter: `LIKE` patterns, expression depth and compound selects. The trigger depth of 10 was set at first, but triggers use no stack, and it made a stored chain of 15 cascading rows undeletable. Its limits on lengths, columns and parameters would make stored rows unreadable and break working programs, for no safety. A stored schema beyond the new limits opens without them, and its longest pattern stays allowed. |
 | Files that are damaged already | Wait for `SQLITE_CORRUPT`; `quick_check`; `integrity_check` | `integrity_check`. Of 7 files that the earlier worker damaged in one run, 4 had only a wrong index, which causes no error. It stops after 3 s, so that a large file does not trip the watchdog; damage beyond that point is missed. |
-| When to check | At each load; once | Once. The header's application id repeats the change counter, which an earlier worker increments alone, so a rollback of the bundle causes another check. A large file gets the mark without waiting for a write; see [the stall](../bugs/integrity-checks-stalled-worker.md). |
+| When to check | At each load; once | Until the first write. The header's application id repeats the change counter, which an earlier worker increments alone, so a rollback of the bundle causes another check. A mark without a write of the application blocked salvage; see [the stall](../bugs/integrity-checks-stalled-worker.md). |
 
 **The check of the stack.** A call with many arguments makes V8 test for that much stack, so that deep recursion fails before an operation, as on `workerd`.
 The first version reserved 64 KiB everywhere, because V8 needs 40 KiB to compile a function. The guess was 2 µs, and it cost about 8.

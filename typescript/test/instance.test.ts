@@ -20,6 +20,7 @@ import { Instance, type ObjectClass } from '../src/worker/objects/instance.js';
 import type { DurableObjectState } from '../src/worker/objects/object-state.js';
 import type { ActivateMessage, Commit, WireSocket } from '../src/worker/protocol.js';
 import { type Context, Section } from '../src/worker/section.js';
+import { enqueueCheck } from '../src/worker/sql/check-queue.js';
 import { Connection as SqlConnection } from '../src/worker/sql/connection.js';
 import { runWhenAdmitted } from '../src/worker/web/promise.js';
 import { createEarlierFile, damageIndex } from './earlier-file.js';
@@ -92,11 +93,18 @@ async function readDatabase(copy: NodeCopy): Promise<unknown> {
   return result;
 }
 
-test('checks large databases of an earlier release between the tasks of others, and once', async () => {
+test('checks large databases of an earlier release between the tasks of others, without a write', async () => {
   const copies = [0, 1, 2, 3].map(() => createEarlierFile(FILL_LARGE_TABLE));
   const querySpy = vi.spyOn(SqlConnection.prototype, 'query');
-  onTestFinished(() => querySpy.mockRestore());
   const countChecks = () => querySpy.mock.calls.filter(([sql]) => sql.includes('integrity')).length;
+  // Each check takes 100 ms.
+  const clockSpy = vi.spyOn(performance, 'now').mockImplementation(() => countChecks() * 100);
+  onTestFinished(() => [querySpy, clockSpy].forEach((spy) => spy.mockRestore()));
+  const encodeFiles = () =>
+    copies.map((copy) =>
+      Buffer.concat(copy.listEntries().map(([, page]) => page)).toString('base64'),
+    );
+  const initialFiles = encodeFiles();
   const smallCopy = createEarlierFile('CREATE TABLE t (a)');
   // Restore the mark of a checked file.
   smallCopy.applyOperations([['overwrite', '\0sql/00000000', 68, Uint8Array.of(0)]]);
@@ -106,9 +114,22 @@ test('checks large databases of an earlier release between the tasks of others, 
   expect(await readDatabase(smallCopy)).toEqual([{ n: 0 }]);
   expect(countChecks()).toBeLessThan(copies.length);
 
-  const results = [...(await Promise.all(reads)), ...(await Promise.all(copies.map(readDatabase)))];
-  expect(results).toEqual(Array(2 * copies.length).fill([{ n: 100 }]));
+  expect(await Promise.all(reads)).toEqual(Array(copies.length).fill([{ n: 100 }]));
   expect(countChecks()).toBe(copies.length);
+  // Any write of a page makes the salvaged writes of its database inapplicable.
+  expect(encodeFiles().filter((file) => !initialFiles.includes(file)).length).toBe(0);
+});
+
+test('runs short checks without a pause between them', async () => {
+  const clockSpy = vi.spyOn(performance, 'now').mockReturnValue(0);
+  onTestFinished(() => clockSpy.mockRestore());
+  const check = vi.fn();
+
+  const firstCheck = new Promise<void>((resolve) => enqueueCheck(resolve));
+  Array.from({ length: 20 }, () => enqueueCheck(check));
+  await firstCheck;
+
+  expect(check).toHaveBeenCalledTimes(20);
 });
 
 test('a large damaged database gives a clear error in each activation', async () => {

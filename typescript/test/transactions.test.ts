@@ -679,8 +679,15 @@ describe('a batch with an invalid item stores no other item', () => {
   test('in a transaction', async () => {
     await keepInstance(async () => expect(await request('storeInvalidBatch')).toBe('rolled back'));
 
-    expect(await request('list')).toEqual({});
+    const entries = await request('list');
+    await expectFailure('the entries', () => expect(entries, 'the entries').toEqual({}));
   });
+});
+
+test('a failed transaction keeps the write of an initialization that outlasts it', async () => {
+  await keepInstance(async () => expect(await request('initializeInFailure')).toBe('rolled back'));
+
+  expect(await request('list')).toEqual({ key: 1 });
 });
 
 test('a block loses no update of code of its own event that it wakes', async () => {

@@ -2306,6 +2306,33 @@ test.each([
   expect(listAppliedPayloads()).toEqual(['a/old=1', 'a/new=1', 'a/last=1']);
 });
 
+test("sends an unstored string after its predecessor although the array's next string is older", async () => {
+  browser.network.setOnline(false);
+  const oldest = await browser.openTab();
+  await sendAndFlush(oldest, 'a/oldest=1');
+  await browser.advanceTime(100);
+  const predecessor = await browser.openTab();
+  await sendAndFlush(predecessor, 'a/predecessor=1');
+  predecessor.crash();
+  const adopter = await browser.openTab();
+  const successor = await browser.openTab();
+  browser.storage.fault = 'quota';
+  await sendAndFlush(successor, 'a/successor=1');
+  const resume = [successor.client.suspend(), oldest.client.suspend()];
+  [successor, oldest, adopter].forEach((tab) => tab.crash());
+  browser.storage.fault = 'none';
+  browser.network.setOnline(true);
+
+  await browser.openTab({}, resume);
+  await browser.advanceTime(30_000);
+
+  const payloads = listAppliedPayloads().filter((payload) => payload !== 'a/oldest=1');
+  expect(payloads).toHaveLength(2);
+  await expectFailure('the log', () =>
+    expect(payloads, 'the log').toEqual(['a/predecessor=1', 'a/successor=1']),
+  );
+});
+
 /** Returns two tabs that have resumed one string of three held writes. The first has discarded one. */
 async function discardInFirstTab(): Promise<[first: Tab, second: Tab]> {
   // The writes of another principal's string are held.

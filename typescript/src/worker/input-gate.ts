@@ -295,14 +295,6 @@ export class InputGate {
       : new Promise((run) => this.enqueueTask(run, { section, origin: section.origin ?? {} }));
   }
 
-  /** Resolves when the code of `section` has run as far as it can with storage and computations. */
-  waitForComputations(section: Section): Promise<void> {
-    return new Promise((run) => {
-      section.priorityTasks.unshift({ context: { section, origin: section.origin ?? {} }, run });
-      this.#scheduleTasks();
-    });
-  }
-
   /** While the gate is paused, only a section or a task that has started goes on. */
   setPaused(isPaused: boolean): void {
     if (isPaused !== this.#isPaused) {

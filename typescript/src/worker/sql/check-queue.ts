@@ -1,8 +1,10 @@
-/** Runs the integrity checks of a worker one at a time, because each blocks the event loop. */
+/** Runs the integrity checks of a worker in short batches, because each blocks the event loop. */
 import { performance } from 'node:perf_hooks';
 import { setImmediate, setTimeout } from 'node:timers';
 
-/** The pause after a check has up to this many intervals, which together are as long as the check. */
+/** A batch starts no check after this time. A pause takes several iterations of the event loop. */
+const BATCH_MILLIS = 100;
+/** The pause after a batch has up to this many intervals, which together are as long as the batch. */
 const MAX_INTERVAL_COUNT = 4;
 /** An interval in which the event loop's utilization is below this ends the pause. */
 const IDLE_UTILIZATION = 0.2;
@@ -10,9 +12,13 @@ const IDLE_UTILIZATION = 0.2;
 /** The first is running, or is followed by its pause. */
 const checks: (() => void)[] = [];
 
-function runFirstCheck(): void {
+function runBatch(): void {
   const startMillis = performance.now();
   checks[0]?.();
+  while (checks.length > 1 && performance.now() - startMillis < BATCH_MILLIS) {
+    checks.shift();
+    checks[0]?.();
+  }
   pauseChecks((performance.now() - startMillis) / MAX_INTERVAL_COUNT, MAX_INTERVAL_COUNT);
 }
 
@@ -26,7 +32,7 @@ function pauseChecks(intervalMillis: number, intervalCount: number): void {
     }
     checks.shift();
     if (checks.length > 0) {
-      setImmediate(runFirstCheck);
+      setImmediate(runBatch);
     }
   }, intervalMillis);
 }
@@ -34,6 +40,6 @@ function pauseChecks(intervalMillis: number, intervalCount: number): void {
 /** `check` must not throw. */
 export function enqueueCheck(check: () => void): void {
   if (checks.push(check) === 1) {
-    setImmediate(runFirstCheck);
+    setImmediate(runBatch);
   }
 }

@@ -75,11 +75,6 @@ export class PageFile {
     return Buffer.compare(counter, viewField(header, APPLICATION_ID_OFFSET)) === 0;
   }
 
-  /** Stores the mark of {@link isChecked}. SQLite does not use the field. */
-  markChecked(): void {
-    this.writePage(0, new Uint8Array(this.#pages[0] ?? EMPTY_PAGE));
-  }
-
   listPages(): readonly (Uint8Array | undefined)[] {
     return this.#pages;
   }

@@ -264,11 +264,10 @@ export class ObjectStore {
     }
   }
 
-  /** Opens the database, and writes that it is checked. A failure is left for its first use. */
+  /** Opens the database, which checks it. A failure is left for its first use. */
   checkDatabase(): void {
     try {
       this.#getDatabase().getByteCount();
-      this.#file.markChecked();
     } catch (error) {
       console.error('A database cannot be opened:', error);
     }

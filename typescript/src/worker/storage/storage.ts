@@ -199,14 +199,9 @@ export class DurableObjectStorage extends AsyncStorage {
     const { outcome } = await this.#gate.runExclusively('transaction', async (section) => {
       const transaction = new DurableObjectTransaction(this.#store, this.#options, section);
       const outcome = callAsPromise(() => action(transaction));
-      await outcome.catch(() => {
-        if (transaction.state !== 'open') {
-          return undefined;
-        }
-        transaction.state = 'awaitingRollback';
-        // `Promise.all` rejects while its other elements have yet to write.
-        return this.#gate.waitForComputations(section);
-      });
+      await outcome.catch(
+        () => transaction.state === 'open' && (transaction.state = 'awaitingRollback'),
+      );
       await this.#gate.waitForNestedSections(section);
       if (transaction.state !== 'awaitingRollback') {
         this.#store.releaseSavepoint();

@@ -269,6 +269,24 @@ export const requests: Record<string, Command | undefined> = {
   },
   storeInvalidBatch: ({ ctx }) =>
     ctx.storage.transaction(() => storeInvalidBatch(ctx, 'digest')).catch(() => 'rolled back'),
+  /** Starts two computations and a write in a transaction that fails, and awaits them afterwards. */
+  async initializeInFailure({ ctx: { storage } }) {
+    const initializeKey = async () => {
+      await crypto.subtle.digest(
+        'SHA-256',
+        await crypto.subtle.digest('SHA-256', new Uint8Array(1)),
+      );
+      await storage.put('key', 1);
+    };
+    let initialization: Promise<void> | undefined;
+    const result = await storage
+      .transaction(() =>
+        Promise.all([(initialization = initializeKey()), Promise.reject(new Error('invalid'))]),
+      )
+      .catch(() => 'rolled back');
+    await initialization;
+    return result;
+  },
   /** Increments "count" in a block, and in code of the same request that the block wakes. */
   async wakeOwnCode(scope) {
     await Promise.all([
