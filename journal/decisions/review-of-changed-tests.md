@@ -67,7 +67,7 @@ Where a form looked weaker, it ran the earlier one on that day's code. **Intende
 | `ObjectFleet.loseWrites`, `extensions.test.ts` (SIGSTOP) | Wait until the fault is complete | As strict | |
 | `BlockedReloadTest`, `SalvageEditTest`, `CongestedRecoveryTest`, `HibernationInOutageTest`, `BucketSessionTest`, `ReplacedHistoryTest`, `holds.pml`, and the others | More cases, lower bounds, or new signatures | As strict | |
 
-## Fourth reading, through commit `802b09c0`
+## Fourth reading, through commit `2fcaa78d`
 
 A further independent model read every later change to an existing test, simulated fault, harness or Spin model. None is weaker without a reason.
 
@@ -81,6 +81,8 @@ A further independent model read every later change to an existing test, simulat
 | `connector.test.ts` | A constant in place of random jitter | As strict | Without jitter, the client rightly replaces the hedge before the timeout that the test is about. The assertions are unchanged. |
 | `MemoryStressTest` | The steady readers have their own TLS context | As strict | They had blocked on the test's own monitors for 27 s, and so were not steady. Their rates and checks are unchanged. |
 | `WritingContinuationsTest` (long) | The case without a static array is an expected failure; 400 rounds, not 150 | Weaker; a known issue | It ends a node in about one round of 50, with or without the last fix. The load and the assertion are unchanged. |
+| `transactions.test.ts`, an invalid batch in a transaction | Became an expected failure | Weaker; a known issue | Its fix lost writes, and was undone. The assertion is unchanged. |
+| `instance.test.ts`, integrity checks | No longer demands a single check; a simulated clock | Intended | The mark blocked salvage, and the test now forbids it. The changelog has the repeated checks as a cost. |
 | `RestoreDuringReloadTest` | Uses up the overdraft first | Intended | The reload must wait for memory, which the test asserts. |
 | `LostHeadTest` | The creator keeps getting requests | Stricter | Its search could otherwise be abandoned. |
 | `creators.pml` | The owner may move | Stricter | A mutation shows the excluded move, which is a known issue. |
