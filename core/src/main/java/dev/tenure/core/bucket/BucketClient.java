@@ -52,6 +52,9 @@ public final class BucketClient {
 
   private static final long OUTAGE_CHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A failed read discards its caller's progress, so it waits out a shorter outage. */
+  private static final long LONG_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   static final long NO_HEDGE = -1;
 
   /** Whether a slow attempt is worth a second request. */
@@ -311,7 +314,7 @@ public final class BucketClient {
   /**
    * Like {@link #get}, but reports the last of {@link #MAX_GET_FAILURE_COUNT} failures.
    *
-   * @param failsInOutage whether to fail also while an outage of reads delays the next attempt,
+   * @param failsInOutage whether to fail also while a long outage of reads delays the next attempt,
    *     which the limiter may do until its end
    */
   public void tryGet(
@@ -508,7 +511,9 @@ public final class BucketClient {
     void scheduleOutageCheck(Consumer<Failure> onOutage) {
       Runnable checkOutage =
           () -> {
-            if (inFlightCount == 0 && getReadProgress().isOutage()) {
+            if (inFlightCount == 0
+                && getReadProgress()
+                    .hasOutageLasted(LONG_OUTAGE_NANOS, scheduler.getMonotonicNanos())) {
               cancel();
               onOutage.accept(new Failure(0, "the bucket has an outage of reads"));
             } else {

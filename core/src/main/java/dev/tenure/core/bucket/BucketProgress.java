@@ -47,6 +47,11 @@ public final class BucketProgress {
     return isOutage;
   }
 
+  /** Whether the current outage has lasted at least {@code minNanos}. */
+  synchronized boolean hasOutageLasted(long minNanos, long nowNanos) {
+    return isOutage && nowNanos - failingSinceNanos >= minNanos;
+  }
+
   /** Whether requests have failed since the last success, which may become an outage. */
   public synchronized boolean isFailing() {
     return isFailureGeneral;

@@ -4,6 +4,7 @@ import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
@@ -114,13 +115,9 @@ class RestoreAvailabilityTest {
   @CsvSource({"ERROR, 0, 20", "ERROR, 20, 10", "HANG, 0, 300"})
   void holdsNoMemoryForAReadOfRecordsInAnOutage(
       BucketFaults.Outage outage, int earlierOutageSeconds, int outageSeconds) {
-    moveHistoryToBucket();
+    OwnedObject object = activateWithHistoryInBucket();
     SimulatedNode owner = objects.findOwner(FIRST);
     MemoryBudget budget = owner.getCore().getContext().memory().getBudget();
-    // The socket keeps the object on its owner.
-    objects.connect(FIRST, "client");
-    OwnedObject object =
-        owner.getCore().getShard(FIRST).getObjectHost().findResident(FIRST).getOwned();
     var results = new ArrayList<HistoryResult<List<WriteRecord>>>();
     setOutage(outage);
     if (earlierOutageSeconds > 0) {
@@ -142,6 +139,32 @@ class RestoreAvailabilityTest {
         .extracting(record -> record.position().sequence())
         .startsWith(1L, 2L, 3L);
     assertThat(budget.getUsedBytes(MemoryPurpose.HISTORY)).isZero();
+  }
+
+  /** A read that started again after each short outage might never finish. */
+  @Test
+  void keepsTheProgressOfAReadThroughAShortOutage() {
+    OwnedObject object = activateWithHistoryInBucket();
+    SimulatedNode owner = objects.findOwner(FIRST);
+    ClusterContext context = owner.getCore().getContext();
+    setOutage(BucketFaults.Outage.ERROR);
+    // The failures of a single key are no outage.
+    owner.getLoop().runTask(() -> context.leaseBucket().get("first", _ -> {}));
+    owner.getLoop().runTask(() -> context.leaseBucket().get("second", _ -> {}));
+    objects.waitUntil("reads have an outage", context.leaseBucket().getReadProgress()::isOutage);
+
+    owner.getLoop(FIRST).runTask(() -> object.readRecords(0, 8 << 20, _ -> {}));
+    objects.runFor(Duration.ofSeconds(4));
+
+    assertThat(context.memory().getBudget().getUsedBytes(MemoryPurpose.HISTORY)).isPositive();
+  }
+
+  private OwnedObject activateWithHistoryInBucket() {
+    moveHistoryToBucket();
+    // The socket keeps the object on its owner.
+    objects.connect(FIRST, "client");
+    SimulatedNode owner = objects.findOwner(FIRST);
+    return owner.getCore().getShard(FIRST).getObjectHost().findResident(FIRST).getOwned();
   }
 
   /** Returns the position of a large state. The object leaves memory after a later write. */
