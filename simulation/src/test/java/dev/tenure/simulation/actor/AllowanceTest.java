@@ -7,6 +7,7 @@ import static dev.tenure.simulation.actor.ObjectFleet.toText;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import dev.tenure.api.Codec;
 import dev.tenure.api.ObjectContext;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Request;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Instances with waiting continuations, on nodes whose budget is used up. */
 class AllowanceTest {
+  private static final String LARGE_TEXT = "x".repeat(4_000_000);
   private static final String LARGE_WRITE = "fill a 8000000;put a done";
   private static final int REPLY_BYTES = 4_000_000;
 
@@ -121,6 +123,8 @@ class AllowanceTest {
     private void passValue(String method, byte[] value) {
       switch (method) {
         case "put" -> context.getStorage().put("a", value);
+        case "put-text" -> context.getStorage().put("a", LARGE_TEXT, Codec.STRING);
+        case "socket-text" -> context.getConnections().iterator().next().sendText(LARGE_TEXT);
         case "append" -> context.getStorage().append("a", value);
         case "broadcast" -> context.broadcast(value);
         case "send" -> context.send(new ObjectId("test", "receiver"), value);
@@ -241,10 +245,11 @@ class AllowanceTest {
 
   /** Any number of handlers can wait, so their copies would fill the heap. */
   @ParameterizedTest
-  @ValueSource(strings = {"put", "append", "broadcast", "send", "call", "socket"})
+  @ValueSource(
+      strings = {"put", "put-text", "append", "broadcast", "send", "call", "socket", "socket-text"})
   void copiesAnArgumentOnlyAfterTheWaitForTheAllowance(String method) {
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    var value = new byte[4_000_000];
+    var value = new byte[LARGE_TEXT.length()];
     var allocatedBytes = new ArrayList<Long>();
     fleet.connect(FIRST, "client");
     blockedAction =

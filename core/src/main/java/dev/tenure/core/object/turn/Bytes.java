@@ -31,6 +31,19 @@ final class Bytes {
     }
   }
 
+  /** Returns the length of {@code Codec.STRING.encode(text)} without allocating it. */
+  static long countUtf8Bytes(String text) {
+    long byteCount = text.length();
+    for (int index = 0; index < text.length(); index++) {
+      char unit = text.charAt(index);
+      // A surrogate pair takes four bytes, and an unpaired surrogate becomes a question mark.
+      if (unit >= 0x80 && (!Character.isSurrogate(unit) || text.codePointAt(index) > 0xFFFF)) {
+        byteCount += unit < 0x800 ? 1 : 2;
+      }
+    }
+    return byteCount;
+  }
+
   /** Returns the UTF-8 size of a key or name, and refuses one that is too long or has none. */
   static int checkKey(String subject, String key) {
     int byteCount = 0;

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,7 +119,7 @@ final class HostedConnection implements Connection {
 
   @Override
   public void sendText(String text) {
-    sendMessage(Codec.STRING.encode(text), true);
+    sendCopy(Bytes.countUtf8Bytes(text), () -> Codec.STRING.encode(text), true);
   }
 
   @Override
@@ -217,12 +218,16 @@ final class HostedConnection implements Connection {
   }
 
   void sendMessage(byte[] payload, boolean isText) {
-    Bytes.checkSize("the message", payload.length, Limits.MAX_MESSAGE_BYTES);
+    sendCopy(payload.length, payload::clone, isText);
+  }
+
+  private void sendCopy(long byteCount, Supplier<byte[]> copyPayload, boolean isText) {
+    Bytes.checkSize("the message", byteCount, Limits.MAX_MESSAGE_BYTES);
     if (isClosed()) {
       return;
     }
-    runtime.getTransaction().reserveOutput(payload.length);
-    byte[] copy = payload.clone();
+    runtime.getTransaction().reserveOutput(byteCount);
+    byte[] copy = copyPayload.get();
     if (isPlain()) {
       sendPlainFrame(EncodedFrame.wrapPlain(new PlainMessage(copy, isText)), copy.length);
     } else {

@@ -1,10 +1,12 @@
 package dev.tenure.core.object.turn;
 
+import dev.tenure.api.Codec;
 import dev.tenure.api.KeyRange;
 import dev.tenure.api.Storage;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.Limits;
+import java.util.function.Supplier;
 
 /** An object's storage inside its current transaction, with the limits on keys and sizes. */
 final class TransactionalStorage extends StorageReader implements Storage {
@@ -17,16 +19,30 @@ final class TransactionalStorage extends StorageReader implements Storage {
 
   @Override
   public void put(String key, byte[] value) {
+    putCopy(key, value.length, value::clone);
+  }
+
+  /** Encodes text after the reservation, because nothing else counts that array. */
+  @Override
+  public <T> void put(String key, T value, Codec<T> codec) {
+    if (Codec.STRING.equals(codec) && value instanceof String text) {
+      putCopy(key, Bytes.countUtf8Bytes(text), () -> codec.encode(value));
+    } else {
+      put(key, codec.encode(value));
+    }
+  }
+
+  private void putCopy(String key, long valueBytes, Supplier<byte[]> copyValue) {
     HandlerTransaction transaction = runtime.getTransaction();
     int keyBytes = Bytes.checkKey("the key", key);
-    Bytes.checkSize("the value", value.length, Limits.MAX_VALUE_BYTES);
-    if (!runtime.getMemory().allowsGrowth(keyBytes + value.length)
-        || exceedsStateLimit(keyBytes + value.length)) {
+    Bytes.checkSize("the value", valueBytes, Limits.MAX_VALUE_BYTES);
+    if (!runtime.getMemory().allowsGrowth(keyBytes + valueBytes)
+        || exceedsStateLimit(keyBytes + valueBytes)) {
       int oldLength = runtime.getState().getValueLength(key);
-      checkGrowth(oldLength < 0 ? keyBytes + value.length : value.length - oldLength);
+      checkGrowth(oldLength < 0 ? keyBytes + valueBytes : valueBytes - oldLength);
     }
-    transaction.reserveWrite(keyBytes + value.length);
-    transaction.apply(new Operation.Put(key, value.clone()), keyBytes + value.length);
+    transaction.reserveWrite(keyBytes + valueBytes);
+    transaction.apply(new Operation.Put(key, copyValue.get()), keyBytes + valueBytes);
   }
 
   @Override
