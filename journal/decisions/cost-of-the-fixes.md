@@ -1,5 +1,7 @@
 # What the fixes after 0.3.0 cost
 
+## The first fixes
+
 **Method.** `bin/benchmark whiteboard-partitioned --duration 30s` with a new seed for each run, on a virtual machine with 32 cores: 75,000 writes/s on three nodes.
 `c1523f93` and `1a7be947` ran alternately. Every answer was checked, and every run exited with 0.
 
@@ -15,4 +17,19 @@
 The first three runs measure the host's other tenants. In the last three, the fixes add 0.3 to 0.8 ms at p99 and up to 3% of CPU time, against one quiet run of the old build.
 That is too few runs to tell a cost from noise.
 
-**Not measured.** Runs of three minutes, failovers, and TypeScript objects, whose input gate and store have changed most.
+## TypeScript objects
+
+`bin/compare-peers tenure tenure-typescript tenure-sql` ran alternately on `c1523f93` and `ea657ae4`, on an otherwise idle virtual machine with 32 cores. No write failed.
+A cell lists its runs in order. The first run of `ea657ae4` waited 110 s for the host's CPUs, and the others 11 to 38 s.
+
+| Objects | Build | p99 at 2,500/s, ms | Saturation, 1,000 writes/s | CPU a write, µs | Stall after a kill, s |
+|---|---|---|---|---|---|
+| Java | `c1523f93` | 4.17, 4.23, 3.90 | 679, 814, 617 | 25.6, 21.9, 26.5 | 0.35, 0.28, 0.27 |
+| Java | `ea657ae4` | 4.37, 3.81, 4.18 | 632, 714, 652 | 27.9, 25.2, 27.0 | 0.29, 0.25, 0.38 |
+| TypeScript, keys | `c1523f93` | 5.74, 5.53, 5.72 | 328, 385, 342 | 66.2, 56.8, 62.4 | 0.25, 0.37, 0.27 |
+| TypeScript, keys | `ea657ae4` | 6.15, 5.71, 5.56 | 289, 318, 313 | 76.5, 69.6, 71.1 | 0.36, 0.25, 0.29 |
+| TypeScript, SQL | `c1523f93` | 5.84, 6.02, 5.88 | 127, 133, 120 | 175, 170, 190 | 0.40, 0.42, 0.33 |
+| TypeScript, SQL | `ea657ae4` | 6.51, 5.78, 6.12 | 91, 103, 99 | 248, 222, 228 | 0.29, 0.29, 0.31 |
+
+By the medians, scripts with keys lose 9% of their throughput and take 14% more CPU for a write, and those with SQL lose 22% and take 30% more. Those ranges do not overlap.
+The Java ranges do. Which fix costs what was not profiled. The other systems were not run again.
