@@ -10,4 +10,6 @@
 - **Undone.** A transaction of its own stored the mark. An independent test showed that salvage counts it as a change of the database: after a declared loss and one read, a returning disk's SQL writes could never be applied, nor those that `restore-backup --replace` had kept.
 - **Regression.** The queue first paused after each check, for about 5 iterations of the event loop. On a busy worker, an independent test saw 300 databases of 300 KB take 30.4 s instead of 1.6 s, and 54 of 500 reads fail. Short checks now share a pause: 1,000 reads ended after 5.0 s, in one run, in which the worker's other requests took up to 4.5 s.
 - **Cost.** One check still occupies the worker for up to 3 s. A thread would avoid that, but needs a second SQLite instance within the worker's memory. The check recurs at each activation until an SQL write.
+- **Open.** Another independent test activated 56 databases of 250,000 rows together, with node and worker on one CPU. In each burst, 18 or 19 requests failed after 30 s, also those without SQL.
+  Without the queue none failed, but the worker's other objects waited 15 to 22 s instead of 3 to 12 s, and an earlier test on saturated CPUs had all of 12 requests fail. The queue stays. Remembering a passed check outside the file was not tried.
 - **Test.** `instance.test.ts` and `database.test.ts`.

@@ -13,6 +13,8 @@ An independent test of the last fixes to the commands found the first three on r
 
 **What remains.** Without an intact head, a repair keeps a pin before a gap only if it has a snapshot. Its refusal says so.
 A resumed run cannot tell that the name was vacant, so it may report a loss that the first run would not have.
+It does not know the lost epoch either, so its report has the create-only key of epoch 0, and an object's second such report is not stored. An independent test found that, and no fix was tried.
+`storesTheLossReportOfASecondResumedReplacement` is expected to fail.
 
 **Tests.** `ReplacementTest.pausesTheAlarmsForLongerThanTheTimeoutOfOnePause`, and in `ReplacedHistoryTest`: `keepsTheReadablePinnedStatesBeforeAGapAndNamesTheOtherPins`,
 `comparesTheSourceOfAResumedRunWithAnExpiredHistory` and `storesOneLossReportInAResumedReplacement`.

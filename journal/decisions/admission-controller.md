@@ -51,6 +51,9 @@ Access checks keep their own queue, because the threads of a type serve all shar
 
 In two of those runs, four of the generator's own sockets still timed out, and it had not finished opening them, so the test shows a crowd and not an overload by writes.
 
+**Open.** On a later machine, with a load average near 70 and an idle CPU for the nodes, a viewer had 10 s of silence after about 2 minutes of the test in five runs of five, and in the one run of `c1523f93`.
+So the passes above depended on their machine, and the test is expected to fail again. The cause was not traced.
+
 I expected the writes to be the load. It was the crowd's upgrades and lookups, which a loop ran 4,096 at a time between two polls. The second row is probably my own error:
 timeouts overtook the answers that were still queued. The longer pause after a read was derived from the ratio of reads to answers, and has no measurement of its own.
 

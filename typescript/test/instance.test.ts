@@ -120,6 +120,23 @@ test('checks large databases of an earlier release between the tasks of others, 
   expect(encodeFiles().filter((file) => !initialFiles.includes(file)).length).toBe(0);
 });
 
+test('known issue: an object that runs no SQL does not wait for the check of its database', () =>
+  expectFailure('checks before the constructor', async () => {
+    const entries = createEarlierFile(FILL_LARGE_TABLE).listEntries();
+    const querySpy = vi.spyOn(SqlConnection.prototype, 'query');
+    onTestFinished(() => querySpy.mockRestore());
+
+    await new Promise<void>((resolve) => {
+      function signalConstruction() {
+        resolve();
+      }
+      activateInstance(signalConstruction as unknown as ObjectClass, {}, entries);
+    });
+
+    const checks = querySpy.mock.calls.filter(([sql]) => sql.includes('integrity'));
+    expect(checks.length, 'checks before the constructor').toBe(0);
+  }));
+
 test('runs short checks without a pause between them', async () => {
   const clockSpy = vi.spyOn(performance, 'now').mockReturnValue(0);
   onTestFinished(() => clockSpy.mockRestore());

@@ -44,6 +44,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -306,6 +307,31 @@ class ReplacedHistoryTest extends MessageFixtureTest {
   }
 
   @Test
+  @ExpectedFailure(message = "the reports of both losses")
+  void storesTheLossReportOfASecondResumedReplacement() {
+    resumeReplacementWithoutReport();
+    assertThat(listKeys(LossReport.PREFIX)).hasSize(1);
+    appendValue("backed up");
+    checkSuccess(runBackup());
+
+    resumeReplacementWithoutReport();
+
+    assertThat(listKeys(LossReport.PREFIX)).as("the reports of both losses").hasSize(2);
+  }
+
+  /** The first run seems to have ended between its head and its report. */
+  private void resumeReplacementWithoutReport() {
+    List<String> earlierKeys =
+        Stream.concat(listKeys(LossReport.PREFIX), listKeys(BatchStore.PREFIX)).toList();
+    Predicate<String> isNew = key -> !earlierKeys.contains(key);
+    appendValue("replaced");
+    checkSuccess(runRestore("test", "board/large", "--replace"));
+    deleteKey("test", listKeys(LossReport.PREFIX).filter(isNew).findFirst().orElseThrow());
+    reopenBatch(listKeys(BatchStore.PREFIX).filter(isNew).findFirst().orElseThrow());
+    checkSuccess(runRestore("test", "board/large", "--replace"));
+  }
+
+  @Test
   void keepsTheReadablePinnedStatesBeforeAGapAndNamesTheOtherPins() {
     var pins =
         new TreeMap<>(
@@ -353,8 +379,11 @@ class ReplacedHistoryTest extends MessageFixtureTest {
 
   /** Leaves what a run does that is interrupted after its heads. */
   private void reopenBatch() {
+    reopenBatch(listKeys(BatchStore.PREFIX).findFirst().orElseThrow());
+  }
+
+  private void reopenBatch(String key) {
     try (BucketSession session = openSession("test")) {
-      String key = session.listKeys(BatchStore.PREFIX).getFirst();
       Bucket.Found stored = session.readKey(key).orElseThrow();
       var finished = Json.decode(key, stored.body(), BatchRecord.class);
       var committed =
