@@ -126,6 +126,7 @@ class AllowanceTest {
         case "put-text" -> context.getStorage().put("a", LARGE_TEXT, Codec.STRING);
         case "socket-text" -> context.getConnections().iterator().next().sendText(LARGE_TEXT);
         case "append" -> context.getStorage().append("a", value);
+        case "append-text" -> context.getStorage().append("a", Codec.STRING.encode(LARGE_TEXT));
         case "broadcast" -> context.broadcast(value);
         case "send" -> context.send(new ObjectId("test", "receiver"), value);
         case "call" -> context.call(SECOND, value).whenDone(_ -> {}, _ -> {});
@@ -263,7 +264,13 @@ class AllowanceTest {
 
     assertThat(countAfterBlockedWrite(Duration.ofSeconds(1))).isEqualTo("2");
 
-    assertThat(allocatedBytes.getFirst()).isLessThan(value.length);
+    assertThat(allocatedBytes.getFirst()).as("bytes held during the wait").isLessThan(value.length);
+  }
+
+  @Test
+  @ExpectedFailure(message = "bytes held during the wait")
+  void encodesTextOnlyAfterTheWaitForTheAllowance() {
+    copiesAnArgumentOnlyAfterTheWaitForTheAllowance("append-text");
   }
 
   /** Only the turns that follow the waiting handler can free those replies. */
