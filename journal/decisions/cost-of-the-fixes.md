@@ -33,3 +33,25 @@ A cell lists its runs in order. The first run of `ea657ae4` waited 110 s for the
 
 By the medians, scripts with keys lose 9% of their throughput and take 14% more CPU for a write, and those with SQL lose 22% and take 30% more. Those ranges do not overlap.
 The Java ranges do. Which fix costs what was not profiled. The other systems were not run again.
+
+## Java objects after the last fixes
+
+`c1523f93` and `d06fdfcb` ran alternately on such a machine, with a new seed for each run. Every answer was checked, and every command exited with 0.
+
+```sh
+bin/benchmark whiteboard-partitioned --duration 45s
+bin/benchmark failover --warm-up 30s --fault-duration 5s --trials 3 --skip-reference
+bin/benchmark cold-open
+```
+
+| Run | Build | Confirm p50, p99, ms | CPU a write, µs | PUTs and LISTs per 1,000 writes | Slowest write of each kill, ms | Cold opening p50, p99, ms | Wait for the host's CPUs, s |
+|---|---|---|---|---|---|---|---|
+| 1 | `c1523f93` | 5.4, 24.0 | 173 | 6.95 | 310, 266, 274 | 157, 342 | 154 |
+| 2 | `d06fdfcb` | 3.2, 7.7 | 158 | 7.05 | 248, 261, 288 | 157, 432 | 3 |
+| 3 | `c1523f93` | 498, 8,495 | 118 | 6.93 | 2,434, 499, 450 | 178, 346 | 3,918 |
+| 4 | `d06fdfcb` | 3.1, 7.2 | 149 | 7.18 | 326, 280, 336 | 154, 323 | 489 |
+| 5 | `c1523f93` | 3.3, 8.1 | 160 | 7.12 | 294, 279, 279 | 164, 348 | 14 |
+| 6 | `d06fdfcb` | 3.7, 9.6 | 166 | 6.85 | 329, 294, 306 | 153, 326 | 35 |
+
+Runs 1 and 3 measure the host's other tenants, so the old build has one quiet run. Its figures of the steady state lie within the new build's range, which shows neither a cost nor a gain.
+The p99 in the seconds around a kill may have risen: it was 32 to 138 ms, with a median of 77, against 20 to 101 ms, with a median of 33, in runs 1 and 5.
