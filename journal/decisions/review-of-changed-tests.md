@@ -89,3 +89,13 @@ A further independent model read every later change to an existing test, simulat
 | The benchmark's `Board` | Closes its sockets before the final read | As strict | It does so only without pending writes, and compares the same state. |
 | `BucketFaults`, `SimulatedBucket`, `edit-ledger.ts`, `fault-run.ts`, `OutageRun` | More faults and checks; a shorter final timeout | Stricter | The defaults are unchanged. |
 | `ReplacementTest`, `OldPositionTest`, `PartialFailureScenarioTest`, `AccessTest`, `LookupCostTest`, `object-store.test.ts`, and the others | Parameters, shared helpers, more cases | As strict | Each keeps its earlier case with the same values. |
+
+## The last changes
+
+A reviewer who wrote none of them read those after `2fcaa78d`.
+
+| Test | Change | Verdict | Reason |
+|---|---|---|---|
+| `SaturatedNodesTest` (long) | Became an expected failure | Weaker; a known issue | Its body is unchanged. It passed on an earlier machine, where the mark would now fail the build. |
+| `AllowanceTest`, `RestoreAvailabilityTest`, `ReplacedHistoryTest` | More cases, shared helpers | As strict | The earlier cases keep their values. |
+| The new expected failures in `AllowanceTest` and `instance.test.ts` | | Partial | They show an allocation before the wait and a check without SQL, but neither the exhausted heap nor the timeout. |
