@@ -26,6 +26,9 @@ public final class FormatVersion {
   /** A lease may name heirs, and its log has stop records. */
   public static final int SUCCESSION = 5;
 
+  /** The layouts that this release adds. They are written only once the format is enabled. */
+  public static final int V6 = 6;
+
   /** That of the previous release. A starting node enables it, so no writer checks for it. */
   public static final int MIN_ENABLED = 4;
 

@@ -8,7 +8,8 @@ package dev.tenure.wire;
  */
 public record SupportedVersions(int minPeerProtocol, int maxPeerProtocol, int maxFormat) {
   /** Those of this release. */
-  public static final SupportedVersions LOCAL = new SupportedVersions(4, 4, 5);
+  public static final SupportedVersions LOCAL =
+      new SupportedVersions(PeerProtocol.V4, PeerProtocol.V5, FormatVersion.V6);
 
   public boolean supportsPeerProtocol(int version) {
     return minPeerProtocol <= version && version <= maxPeerProtocol;

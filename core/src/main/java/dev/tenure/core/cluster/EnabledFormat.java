@@ -2,7 +2,6 @@ package dev.tenure.core.cluster;
 
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.wire.FormatVersion;
-import dev.tenure.wire.SupportedVersions;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 
@@ -28,8 +27,13 @@ public final class EnabledFormat {
     version = Math.max(version, enabledVersion);
   }
 
+  /** Returns whether layouts of {@code formatVersion} may be written. True is final. */
+  public boolean isEnabled(int formatVersion) {
+    return version >= formatVersion;
+  }
+
   public boolean isLatest() {
-    return version >= SupportedVersions.LOCAL.maxFormat();
+    return isEnabled(FormatVersion.ERASURE_LIMIT);
   }
 
   /** Returns whether an operation has requested the latest format since the previous call. */

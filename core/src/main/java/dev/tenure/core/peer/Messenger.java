@@ -9,7 +9,6 @@ import dev.tenure.core.port.Scheduler;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.MalformedDataException;
-import dev.tenure.wire.SupportedVersions;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -94,11 +93,12 @@ public final class Messenger implements FrameTransport.Receiver {
     connectionLossListeners.add(listener);
   }
 
-  /** Returns the newest peer protocol version that may be used; see {@link FrameTransport}. */
-  public int getProtocolVersion(Address target, Lane lane) {
-    return isLocal(target)
-        ? SupportedVersions.LOCAL.maxPeerProtocol()
-        : transport.getProtocolVersion(target, lane);
+  /**
+   * Returns whether this node and {@code peer} both speak {@code version}, which never changes. A
+   * frame has to show its own layout, as a new service or a last field does.
+   */
+  public boolean sharesProtocol(Peer peer, int version) {
+    return localAddress.peer().speaksProtocol(version) && peer.speaksProtocol(version);
   }
 
   /** Sends a copy of {@code message}, so the caller may reuse the writer. */

@@ -1,5 +1,7 @@
 package dev.tenure.core.peer;
 
+import dev.tenure.wire.PeerProtocol;
+
 /** The receiver of a peer message. The ordinal is on the wire, so constants are only appended. */
 public enum Service {
   APPEND,
@@ -20,5 +22,10 @@ public enum Service {
   INDIRECT_CALL,
   OBJECT_STATUS,
   CLOCK,
-  HEIR_OFFER
+  HEIR_OFFER;
+
+  /** Returns the first {@link PeerProtocol} version that has this service. */
+  public int getMinProtocol() {
+    return compareTo(HEIR_OFFER) <= 0 ? PeerProtocol.V4 : PeerProtocol.V5;
+  }
 }

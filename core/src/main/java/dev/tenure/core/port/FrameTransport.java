@@ -18,14 +18,6 @@ public interface FrameTransport {
   /** Sends {@code frame}, which the caller no longer modifies, to a loop of another process. */
   void send(Address target, Lane lane, byte[] frame);
 
-  /**
-   * Returns a peer protocol version that {@code target} understands: the negotiated one, or this
-   * release's lowest while no connection is open. A receiver therefore gets frames of any version
-   * that it supports, and a frame has to show its own layout, as a new service or a last field
-   * does.
-   */
-  int getProtocolVersion(Address target, Lane lane);
-
   interface Receiver {
     void handleFrame(Peer sender, Lane lane, byte[] frame);
 

@@ -137,9 +137,9 @@ final class HeartbeatExchange {
     isAuthorizationPending =
         result instanceof PeerConnector.Failed && stage == PeerConnector.Stage.AUTHORIZING;
     switch (result) {
-      case PeerConnector.Connected(Channel connected, _) when stopped ->
+      case PeerConnector.Connected(Channel connected) when stopped ->
           PeerChannels.abortChannel(connected);
-      case PeerConnector.Connected(Channel connected, _) -> {
+      case PeerConnector.Connected(Channel connected) -> {
         channel = connected;
         refused = false;
         recordReply();

@@ -5,7 +5,6 @@ import dev.tenure.core.port.FrameTransport;
 import dev.tenure.core.port.PeerNetwork;
 import dev.tenure.core.port.PeerNetwork.Lane;
 import dev.tenure.node.loop.CoreLoop;
-import dev.tenure.wire.SupportedVersions;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.util.HashMap;
@@ -107,12 +106,6 @@ public final class LoopTransport implements FrameTransport {
     } else {
       droppedFrameTotal++;
     }
-  }
-
-  @Override
-  public int getProtocolVersion(Address target, Lane lane) {
-    OutboundConnection link = outboundLinks.get(new OutboundConnection.Key(target, lane));
-    return link == null ? SupportedVersions.LOCAL.minPeerProtocol() : link.getProtocolVersion();
   }
 
   public Status getStatus() {

@@ -4,7 +4,6 @@ import dev.tenure.core.model.Address;
 import dev.tenure.core.port.PeerNetwork;
 import dev.tenure.core.port.PeerNetwork.Lane;
 import dev.tenure.node.loop.CoreLoop;
-import dev.tenure.wire.SupportedVersions;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +41,6 @@ final class OutboundConnection {
   private List<byte[]> pendingFrames = new ArrayList<>();
   private long pendingBytes;
   private @Nullable Channel channel;
-  private int protocolVersion = SupportedVersions.LOCAL.minPeerProtocol();
   private boolean lossReportPending;
 
   record Key(Address address, Lane lane) {}
@@ -68,10 +66,10 @@ final class OutboundConnection {
         key,
         result -> {
           switch (result) {
-            case PeerConnector.Connected(Channel connected, int version) -> {
+            case PeerConnector.Connected(Channel connected) -> {
               PeerChannels.addFrameHandler(
                   connected, (_, _) -> PeerChannels.abortChannel(connected));
-              loop.execute(() -> handleConnected(connected, version));
+              loop.execute(() -> handleConnected(connected));
             }
             case PeerConnector.Failed failure -> loop.execute(() -> handleFailure(failure));
           }
@@ -90,10 +88,6 @@ final class OutboundConnection {
     pendingFrames.add(frame);
     pendingBytes += frame.length + FRAME_OVERHEAD_BYTES;
     return true;
-  }
-
-  int getProtocolVersion() {
-    return protocolVersion;
   }
 
   long getQueuedBytes() {
@@ -139,8 +133,7 @@ final class OutboundConnection {
     pendingBytes = 0;
   }
 
-  private void handleConnected(Channel connected, int version) {
-    protocolVersion = version;
+  private void handleConnected(Channel connected) {
     channel = connected;
     var _ = connected.closeFuture().addListener(_ -> loop.execute(this::handleClosed));
     flushFrames();

@@ -50,7 +50,7 @@ final class PeerConnector {
 
   sealed interface Result {}
 
-  record Connected(Channel channel, int protocolVersion) implements Result {}
+  record Connected(Channel channel) implements Result {}
 
   /** If {@code refused}, the peer's process is no longer at its address. */
   record Failed(boolean refused, String reason) implements Result {}
@@ -93,7 +93,6 @@ final class PeerConnector {
     private final Consumer<Result> callback;
     private @Nullable Future<?> timeout;
     private @Nullable Channel channel;
-    private int protocolVersion;
     private boolean helloSent;
     private boolean completed;
 
@@ -180,13 +179,12 @@ final class PeerConnector {
       if (message instanceof Preamble reply) {
         onStage.accept(Stage.AUTHENTICATING);
         reply.checkVersion();
-        protocolVersion = reply.version();
         context
             .pipeline()
             .addFirst(certificate.createClientHandler(context.alloc()), new FrameCodec());
       } else if (helloSent && !completed) {
         context.pipeline().remove(this);
-        complete(new Connected(context.channel(), protocolVersion));
+        complete(new Connected(context.channel()));
       }
     }
 

@@ -108,7 +108,7 @@ final class NodeProcess {
   }
 
   private void startCore(DiskIdentity identity, ClusterIdentity cluster) {
-    UUID processId = Peer.createProcessId(random, fleet.drawShardCount());
+    UUID processId = Peer.createProcessId(random, fleet.drawShardCount(), node.getPeerProtocol());
     String fingerprint = HexFormat.of().toHexDigits(random.nextLong());
     var peer =
         new Peer(processId, identity.diskId(), name, node.getZone(), name + ":1", fingerprint);

@@ -16,6 +16,7 @@ import dev.tenure.simulation.port.TrafficCounts;
 import dev.tenure.simulation.port.World;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
+import dev.tenure.wire.SupportedVersions;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -36,6 +37,7 @@ public final class SimulatedNode {
   private Consumer<String> eventListener = _ -> {};
   private @Nullable NodeProcess process;
   private int startCount;
+  private int peerProtocol = SupportedVersions.LOCAL.maxPeerProtocol();
   private double crowdedSocketShare = 0.3;
 
   SimulatedNode(Fleet fleet, int index, String zone) {
@@ -62,6 +64,15 @@ public final class SimulatedNode {
   /** Takes effect at the next start. */
   public void setZone(String zone) {
     this.zone = zone;
+  }
+
+  /** Sets the highest peer protocol of the node's processes, from the next start on. */
+  public void setPeerProtocol(int version) {
+    peerProtocol = version;
+  }
+
+  int getPeerProtocol() {
+    return peerProtocol;
   }
 
   public String getZone() {

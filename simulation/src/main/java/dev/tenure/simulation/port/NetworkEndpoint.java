@@ -5,7 +5,6 @@ import dev.tenure.core.model.Peer;
 import dev.tenure.core.peer.Service;
 import dev.tenure.core.port.FrameTransport;
 import dev.tenure.core.port.PeerNetwork;
-import dev.tenure.wire.SupportedVersions;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -139,11 +138,6 @@ public final class NetworkEndpoint implements PeerNetwork {
     }
 
     @Override
-    public int getProtocolVersion(Address target, Lane lane) {
-      return SupportedVersions.LOCAL.maxPeerProtocol();
-    }
-
-    @Override
     public void send(Address target, Lane lane, byte[] frame) {
       if (frame.length > MAX_FRAME_BYTES || target.peer().equals(peer)) {
         throw new IllegalArgumentException(
@@ -154,6 +148,11 @@ public final class NetworkEndpoint implements PeerNetwork {
       }
       loop.checkThread();
       Service service = SERVICES[frame[0]];
+      if (!target.peer().speaksProtocol(service.getMinProtocol())) {
+        throw new AssertionError(
+            "the target's protocol lacks the service: target=%s, service=%s"
+                .formatted(target, service));
+      }
       world.addToDigest(frame);
       world.trace(loop, () -> "send %s to %s, %d bytes".formatted(service, target, frame.length));
       connections

@@ -7,6 +7,7 @@ import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.EnabledFormat;
 import dev.tenure.core.model.RandomIds;
 import dev.tenure.core.port.Bucket;
+import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.SupportedVersions;
 import java.util.List;
 import java.util.Optional;
@@ -66,7 +67,7 @@ public final class FormatGate {
   }
 
   private void schedulePoll(long lastPollNanos) {
-    if (!context.enabledFormat().isLatest()) {
+    if (!context.enabledFormat().isEnabled(MAX_FORMAT)) {
       context.scheduler().schedule(EnabledFormat.POLL_NANOS, () -> pollIfDue(lastPollNanos));
     }
   }
@@ -78,7 +79,10 @@ public final class FormatGate {
     if (context.enabledFormat().takeRequest()
         && (loggedObstacles.isEmpty() || elapsedNanos >= ENABLE_RETRY_NANOS)) {
       FormatProposal.enableFormat(
-          context.leaseBucket(), context.random(), MAX_FORMAT, this::handleObstacles);
+          context.leaseBucket(),
+          context.random(),
+          FormatVersion.ERASURE_LIMIT,
+          this::handleObstacles);
     } else if (elapsedNanos
         >= context.config().getRevocationNanos() / POLLS_PER_REVOCATION_TIMEOUT) {
       poll();

@@ -10,7 +10,7 @@ import dev.tenure.wire.ByteWriter;
  * @param leaving the follower is shutting down, and asks to be replaced
  * @param barrier the copy was unsealed after this barrier had started
  * @param memoryBytes how much of this log the follower can hold
- * @param syncedCommitMark {@link #UNREPORTED_COMMIT_MARK} before {@link #COMMIT_MARK_PROTOCOL}
+ * @param syncedCommitMark {@link #UNREPORTED_COMMIT_MARK} in a refusal
  */
 record AppendAck(
     IncarnationId incarnation,
@@ -22,8 +22,6 @@ record AppendAck(
     long barrier,
     long memoryBytes,
     long syncedCommitMark) {
-  static final int COMMIT_MARK_PROTOCOL = 4;
-
   /** No commit waits for such a mark. */
   static final long UNREPORTED_COMMIT_MARK = Long.MAX_VALUE;
 

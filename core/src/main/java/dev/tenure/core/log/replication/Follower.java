@@ -5,7 +5,6 @@ import dev.tenure.core.log.EntryWindow;
 import dev.tenure.core.log.journal.CopyStore;
 import dev.tenure.core.log.journal.LogCopy;
 import dev.tenure.core.log.replication.AppendAck.Status;
-import dev.tenure.core.model.Address;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.peer.Service;
@@ -144,11 +143,6 @@ public final class Follower {
         : context.config().getFollowedLogBytes() / activeLogCount;
   }
 
-  private boolean readsCommitMarks(Peer owner) {
-    return context.messenger().getProtocolVersion(Address.ofLog(owner), Lane.INTERACTIVE)
-        >= AppendAck.COMMIT_MARK_PROTOCOL;
-  }
-
   private void sendAck(FollowedLog log, Status status) {
     LogCopy copy = log.copy;
     if (copy.isMarkerSynced()) {
@@ -163,9 +157,7 @@ public final class Follower {
               copy.getSyncedEnd(),
               log.barrier,
               getCapacityBytes(),
-              readsCommitMarks(log.owner)
-                  ? copy.getSyncedCommitMark()
-                  : AppendAck.UNREPORTED_COMMIT_MARK));
+              copy.getSyncedCommitMark()));
     }
   }
 

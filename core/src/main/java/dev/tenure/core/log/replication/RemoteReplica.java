@@ -220,7 +220,6 @@ final class RemoteReplica implements Replica {
     opened = true;
     memoryBytes = ack.memoryBytes();
     syncedEnd = Math.max(syncedEnd, ack.syncedEnd());
-    // A follower also omits its mark while it reconnects.
     if (ack.syncedCommitMark() != AppendAck.UNREPORTED_COMMIT_MARK) {
       syncedCommitMark = ack.syncedCommitMark();
     }

@@ -48,7 +48,7 @@ final class NextRelease {
               var messenger = context.messenger();
               messenger.register(Service.NEXT_MESSAGE, (_, _) -> context.events().recordEvent("%s"));
               var target = dev.tenure.core.model.Address.ofLog(peer);
-              if (messenger.getProtocolVersion(target, Lane.INTERACTIVE) >= %d) {
+              if (messenger.sharesProtocol(target.peer(), %d)) {
                 messenger.send(target, Lane.INTERACTIVE, Service.NEXT_MESSAGE, new ByteWriter(0));
               }
               """
