@@ -303,7 +303,7 @@ class RuleMutationTest {
             "recoversAcknowledgedWriteAfterOwnerLosesItsDiskDuringBucketOutage",
             "P2:",
             new Patch(
-                "object.ownership.Takeover",
+                "object.activation.Takeover",
                 "Tail.decode(head, records,",
                 "Tail.decode(head, records.subList(0, 0),")),
         new Mutation(
@@ -311,13 +311,13 @@ class RuleMutationTest {
             InheritanceTest.class,
             "claimReadsBothLogsAfterTheHeirHasCrashed",
             "a=123",
-            new Patch("object.ownership.Takeover", "nextLog = heirLog;", "nextLog = null;")),
+            new Patch("object.activation.Takeover", "nextLog = heirLog;", "nextLog = null;")),
         new Mutation(
             "R18: a claim precedes the permit",
             HeadWitnessTest.class,
             "claimsNothingAfterAWithdrawalUntilItsPermitIsStored",
             "Expecting empty",
-            new Patch("object.ownership.Ownership", "host.cluster().mayOwnObjects()", "true")),
+            new Patch("object.claim.Ownership", "host.cluster().mayOwnObjects()", "true")),
         new Mutation(
             "R18: an owner's permit stays withheld",
             ReplicationScenarioTest.class,
@@ -333,7 +333,7 @@ class RuleMutationTest {
             "doesNotInheritBesideAReleaseThatLandsLate",
             "Expecting empty",
             new Patch(
-                "object.ownership.Activation",
+                "object.activation.Activation",
                 "callback.accept(page.isLast());",
                 "callback.accept(true);")),
         new Mutation(
@@ -377,12 +377,12 @@ class RuleMutationTest {
             "idleObjectIsReleasedAndContinuesInANewEpoch",
             "P2:",
             new Patch(
-                "object.ownership.HeadUpdates",
+                "object.claim.HeadUpdates",
                 "checkpointer.writeCheckpoint(request, isWritten -> handleReleased(isWritten,"
                     + " last));",
                 "handleReleased(true, null);"),
             new Patch(
-                "object.ownership.ClaimedObject",
+                "object.claim.ClaimedObject",
                 "prepareRelease(releaseIfIdle);",
                 "releaseIfIdle.run();")),
         new Mutation(
@@ -420,7 +420,7 @@ class RuleMutationTest {
             suite,
             "repeatedDeletionIsAppliedOnce",
             "P6:",
-            new Patch("object.ownership.Tombstones", ".addState(last)", "")),
+            new Patch("object.claim.Tombstones", ".addState(last)", "")),
         new Mutation(
             "R16: an idempotency key is not stored",
             suite,

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
+import dev.tenure.core.object.claim.ActivationConfig;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
-import dev.tenure.core.object.ownership.ActivationConfig;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.SimulatedProcess;
 import dev.tenure.wire.ClientFrame;

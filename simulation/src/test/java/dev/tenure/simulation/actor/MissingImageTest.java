@@ -3,9 +3,9 @@ package dev.tenure.simulation.actor;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.core.object.claim.ActivationConfig;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
-import dev.tenure.core.object.ownership.ActivationConfig;
 import dev.tenure.simulation.actor.ObjectFleet.Answer;
 import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;

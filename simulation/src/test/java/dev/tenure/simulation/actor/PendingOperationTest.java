@@ -13,7 +13,7 @@ import dev.tenure.api.Request;
 import dev.tenure.api.Response;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.object.actor.Actor;
-import dev.tenure.core.object.ownership.ResidentObject;
+import dev.tenure.core.object.claim.ResidentObject;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;

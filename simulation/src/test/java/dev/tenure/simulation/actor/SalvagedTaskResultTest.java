@@ -5,11 +5,11 @@ import static dev.tenure.simulation.actor.SalvageSegments.createRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.object.claim.ActivationConfig;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.object.model.OutboxEntry;
-import dev.tenure.core.object.ownership.ActivationConfig;
 import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.core.storage.history.ObjectImporter;
 import dev.tenure.core.storage.state.AppliedWork;

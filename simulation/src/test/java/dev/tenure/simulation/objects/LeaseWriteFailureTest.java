@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.cluster.ClusterConfig;
 import dev.tenure.core.cluster.lease.Lease;
-import dev.tenure.core.object.ownership.ActivationConfig;
+import dev.tenure.core.object.claim.ActivationConfig;
 import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

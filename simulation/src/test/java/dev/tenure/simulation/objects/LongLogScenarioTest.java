@@ -7,7 +7,7 @@ import dev.tenure.api.Position;
 import dev.tenure.core.bucket.Envelope;
 import dev.tenure.core.log.journal.CopyStore;
 import dev.tenure.core.model.IncarnationId;
-import dev.tenure.core.object.ownership.ActivationConfig;
+import dev.tenure.core.object.claim.ActivationConfig;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.simulation.fleet.DataDirectory;
 import dev.tenure.simulation.fleet.SimulatedNode;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.client.protocol.SessionListener;
-import dev.tenure.core.object.ownership.ActivationConfig;
+import dev.tenure.core.object.claim.ActivationConfig;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketFaults;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.api.ObjectId;
 import dev.tenure.client.protocol.SessionListener;
 import dev.tenure.core.cluster.ClusterConfig;
-import dev.tenure.core.object.ownership.ActivationConfig;
+import dev.tenure.core.object.claim.ActivationConfig;
 import dev.tenure.core.port.PeerNetwork.Lane;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.simulation.fleet.SimulatedNode;

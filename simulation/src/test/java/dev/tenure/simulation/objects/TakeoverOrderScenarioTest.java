@@ -6,7 +6,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.client.protocol.CallResult;
 import dev.tenure.client.protocol.SessionListener;
 import dev.tenure.core.log.segment.Segment;
-import dev.tenure.core.object.ownership.ActivationConfig;
+import dev.tenure.core.object.claim.ActivationConfig;
 import dev.tenure.simulation.fleet.SimulatedClient;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.wire.FormatVersion;

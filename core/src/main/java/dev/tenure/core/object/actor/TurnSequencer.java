@@ -1,9 +1,9 @@
 package dev.tenure.core.object.actor;
 
 import dev.tenure.core.memory.MemoryAccount;
+import dev.tenure.core.object.claim.OwnedObject;
 import dev.tenure.core.object.model.CrashMarker;
 import dev.tenure.core.object.model.ObjectDefinition;
-import dev.tenure.core.object.ownership.OwnedObject;
 import dev.tenure.core.object.turn.AlarmWork;
 import dev.tenure.core.object.turn.CallHandler;
 import dev.tenure.core.object.turn.DeactivationTurn;

@@ -7,7 +7,7 @@ import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
 import dev.tenure.core.model.TaskLimiter;
-import dev.tenure.core.object.ownership.ResidentFactory;
+import dev.tenure.core.object.claim.ResidentFactory;
 import dev.tenure.core.object.turn.WakeUpWork;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Cancellable;

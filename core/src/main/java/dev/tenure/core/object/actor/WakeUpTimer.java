@@ -1,8 +1,8 @@
 package dev.tenure.core.object.actor;
 
+import dev.tenure.core.object.claim.ResidentObject;
 import dev.tenure.core.object.model.PurgeMarks;
 import dev.tenure.core.object.model.PurgeRequest;
-import dev.tenure.core.object.ownership.ResidentObject;
 import dev.tenure.core.object.turn.ActorHandle;
 import dev.tenure.core.object.turn.AlarmWork;
 import dev.tenure.core.object.turn.Effect;

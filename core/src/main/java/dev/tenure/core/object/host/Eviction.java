@@ -2,9 +2,9 @@ package dev.tenure.core.object.host;
 
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
-import dev.tenure.core.object.ownership.ClaimedObject;
-import dev.tenure.core.object.ownership.Ownership;
-import dev.tenure.core.object.ownership.ResidentObject;
+import dev.tenure.core.object.claim.ClaimedObject;
+import dev.tenure.core.object.claim.Ownership;
+import dev.tenure.core.object.claim.ResidentObject;
 import dev.tenure.core.port.SlicedVisit;
 import java.util.Comparator;
 import java.util.PriorityQueue;

@@ -4,14 +4,14 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.object.activation.Activation;
+import dev.tenure.core.object.activation.ActivationContext;
+import dev.tenure.core.object.activation.IncomingMove;
+import dev.tenure.core.object.activation.Locator;
+import dev.tenure.core.object.claim.HostContext;
+import dev.tenure.core.object.claim.Ownership;
+import dev.tenure.core.object.claim.ResidentObject;
 import dev.tenure.core.object.host.HandoverMessage.Offer;
-import dev.tenure.core.object.ownership.Activation;
-import dev.tenure.core.object.ownership.HostContext;
-import dev.tenure.core.object.ownership.IncomingMove;
-import dev.tenure.core.object.ownership.LoadMemory;
-import dev.tenure.core.object.ownership.Locator;
-import dev.tenure.core.object.ownership.Ownership;
-import dev.tenure.core.object.ownership.ResidentObject;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.ExpiringMap;
 import java.util.function.BiConsumer;
@@ -32,11 +32,11 @@ final class HandoverReceiver<R extends ResidentObject> {
   private final Locator<R> locator;
   private final ExpiringMap<ObjectId, IncomingMove> incoming;
 
-  HandoverReceiver(Ownership<R> ownership, Locator<R> locator) {
-    this.ownership = ownership;
+  HandoverReceiver(ActivationContext<R> context, Locator<R> locator) {
+    this.ownership = context.ownership();
     this.host = ownership.getHost();
     this.locator = locator;
-    this.incoming = ownership.getIncomingMoves();
+    this.incoming = context.incomingMoves();
   }
 
   void handleMessage(HandoverMessage message, LongConsumer reply) {
@@ -73,7 +73,7 @@ final class HandoverReceiver<R extends ResidentObject> {
   }
 
   private void handleOffer(Offer offer, LongConsumer reply) {
-    var memory = new LoadMemory(host, offer.id(), MemoryPurpose.LOAD);
+    var memory = host.createLoadMemory(offer.id(), MemoryPurpose.LOAD);
     incoming.expire(offer.id());
     if (!hasSchemaVersion(offer.id(), offer.schemaVersion())
         || !ownership.canAccept(offer.stateBytes())

@@ -3,10 +3,10 @@ package dev.tenure.core.object.host;
 import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
-import dev.tenure.core.object.ownership.ClaimedObject;
-import dev.tenure.core.object.ownership.HostContext;
-import dev.tenure.core.object.ownership.Ownership;
-import dev.tenure.core.object.ownership.ResidentObject;
+import dev.tenure.core.object.claim.ClaimedObject;
+import dev.tenure.core.object.claim.HostContext;
+import dev.tenure.core.object.claim.Ownership;
+import dev.tenure.core.object.claim.ResidentObject;
 
 /**
  * The periodic decisions about one incarnation's objects: checkpoints, idle objects, memory

@@ -14,22 +14,24 @@ import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.object.activation.ActivationContext;
+import dev.tenure.core.object.activation.Inheritances;
+import dev.tenure.core.object.activation.Locator;
+import dev.tenure.core.object.activation.SchemaRefusal;
+import dev.tenure.core.object.claim.ActivationConfig;
+import dev.tenure.core.object.claim.ClaimedObject;
+import dev.tenure.core.object.claim.HostContext;
+import dev.tenure.core.object.claim.LossReporter;
+import dev.tenure.core.object.claim.ObjectEraser;
+import dev.tenure.core.object.claim.Ownership;
+import dev.tenure.core.object.claim.ResidentFactory;
+import dev.tenure.core.object.claim.ResidentObject;
+import dev.tenure.core.object.directory.ObjectDirectory;
+import dev.tenure.core.object.directory.OwnerSearch;
 import dev.tenure.core.object.lifecycle.LogDrainer;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.object.lifecycle.ObjectCommands;
 import dev.tenure.core.object.lifecycle.SalvageDelivery;
-import dev.tenure.core.object.ownership.ActivationConfig;
-import dev.tenure.core.object.ownership.ClaimedObject;
-import dev.tenure.core.object.ownership.HostContext;
-import dev.tenure.core.object.ownership.Locator;
-import dev.tenure.core.object.ownership.LossReporter;
-import dev.tenure.core.object.ownership.ObjectDirectory;
-import dev.tenure.core.object.ownership.ObjectEraser;
-import dev.tenure.core.object.ownership.OwnerSearch;
-import dev.tenure.core.object.ownership.Ownership;
-import dev.tenure.core.object.ownership.ResidentFactory;
-import dev.tenure.core.object.ownership.ResidentObject;
-import dev.tenure.core.object.ownership.SchemaRefusal;
 import dev.tenure.core.peer.Service;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.SlicedVisit;
@@ -97,6 +99,7 @@ public final class ObjectHost<R extends ResidentObject>
 
   private record Incarnation<R extends ResidentObject>(
       Ownership<R> ownership,
+      Inheritances inheritances,
       Locator<R> locator,
       Maintenance<R> maintenance,
       ObjectMover<R> mover,
@@ -259,15 +262,17 @@ public final class ObjectHost<R extends ResidentObject>
       pendingAborts = null;
     }
     var ownership = new Ownership<>(host, log);
-    var locator = new Locator<>(ownership);
+    var context = ActivationContext.create(ownership);
+    var locator = new Locator<>(context);
     var mover = new ObjectMover<>(ownership, locator);
     var incarnation =
         new Incarnation<>(
             ownership,
+            context.inheritances(),
             locator,
             new Maintenance<>(ownership, mover),
             mover,
-            new HandoverReceiver<>(ownership, locator));
+            new HandoverReceiver<>(context, locator));
     current = incarnation;
     if (isDraining) {
       ownership.startDraining();
@@ -326,10 +331,7 @@ public final class ObjectHost<R extends ResidentObject>
   @Override
   public void finishInheritance(IncarnationId log, IncarnationId heir, Runnable onDone) {
     if (current != null && current.ownership().getLog().getIncarnation().equals(heir)) {
-      current
-          .ownership()
-          .getInheritances()
-          .finishInheritance(log, current.locator()::hasBacklog, onDone);
+      current.inheritances().finishInheritance(log, current.locator()::hasBacklog, onDone);
     }
   }
 

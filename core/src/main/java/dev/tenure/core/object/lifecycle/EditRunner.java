@@ -5,11 +5,11 @@ import static dev.tenure.core.object.lifecycle.CommandResults.createUnknown;
 import static dev.tenure.core.object.lifecycle.CommandResults.toResult;
 
 import dev.tenure.core.model.Pending;
+import dev.tenure.core.object.claim.ClaimedObject;
+import dev.tenure.core.object.claim.ResidentObject;
+import dev.tenure.core.object.claim.StateEdit;
 import dev.tenure.core.object.lifecycle.ObjectCommand.Done;
 import dev.tenure.core.object.lifecycle.ObjectCommand.Result;
-import dev.tenure.core.object.ownership.ClaimedObject;
-import dev.tenure.core.object.ownership.ResidentObject;
-import dev.tenure.core.object.ownership.StateEdit;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.Scheduler;
 import java.util.function.BiConsumer;

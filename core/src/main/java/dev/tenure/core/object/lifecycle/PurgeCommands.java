@@ -7,14 +7,14 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.tenure.api.Position;
 import dev.tenure.core.model.Pending;
+import dev.tenure.core.object.claim.ClaimedObject;
+import dev.tenure.core.object.claim.HostContext;
+import dev.tenure.core.object.claim.ObjectEraser;
+import dev.tenure.core.object.claim.ResidentObject;
 import dev.tenure.core.object.lifecycle.ObjectCommand.Done;
 import dev.tenure.core.object.lifecycle.ObjectCommand.Failed;
 import dev.tenure.core.object.lifecycle.ObjectCommand.Result;
 import dev.tenure.core.object.model.PurgeRequest;
-import dev.tenure.core.object.ownership.ClaimedObject;
-import dev.tenure.core.object.ownership.HostContext;
-import dev.tenure.core.object.ownership.ObjectEraser;
-import dev.tenure.core.object.ownership.ResidentObject;
 import dev.tenure.core.storage.history.ErasureLimit;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.Mark;

@@ -3,7 +3,7 @@ package dev.tenure.core.object.lifecycle;
 import dev.tenure.core.log.LogPoint;
 import dev.tenure.core.log.segment.SegmentScan;
 import dev.tenure.core.model.IncarnationId;
-import dev.tenure.core.object.ownership.HostContext;
+import dev.tenure.core.object.claim.HostContext;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 

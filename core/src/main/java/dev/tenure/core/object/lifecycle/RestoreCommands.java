@@ -4,10 +4,10 @@ import static dev.tenure.core.object.lifecycle.CommandResults.createUnknown;
 import static dev.tenure.core.object.lifecycle.CommandResults.toResult;
 
 import dev.tenure.core.model.Pending;
+import dev.tenure.core.object.claim.ClaimedObject;
+import dev.tenure.core.object.claim.ResidentObject;
+import dev.tenure.core.object.claim.RestoreEdit;
 import dev.tenure.core.object.lifecycle.ObjectCommand.Result;
-import dev.tenure.core.object.ownership.ClaimedObject;
-import dev.tenure.core.object.ownership.ResidentObject;
-import dev.tenure.core.object.ownership.RestoreEdit;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryResult;

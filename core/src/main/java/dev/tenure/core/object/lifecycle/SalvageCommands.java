@@ -6,13 +6,13 @@ import static dev.tenure.core.object.lifecycle.CommandResults.withValue;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.Pending;
+import dev.tenure.core.object.claim.ClaimedObject;
+import dev.tenure.core.object.claim.HostContext;
+import dev.tenure.core.object.claim.ObjectEraser;
+import dev.tenure.core.object.claim.ResidentObject;
 import dev.tenure.core.object.lifecycle.ObjectCommand.Done;
 import dev.tenure.core.object.lifecycle.ObjectCommand.Failed;
 import dev.tenure.core.object.lifecycle.ObjectCommand.Result;
-import dev.tenure.core.object.ownership.ClaimedObject;
-import dev.tenure.core.object.ownership.HostContext;
-import dev.tenure.core.object.ownership.ObjectEraser;
-import dev.tenure.core.object.ownership.ResidentObject;
 import dev.tenure.core.object.salvage.PositionRange;
 import dev.tenure.core.object.salvage.SalvageEdit;
 import dev.tenure.core.object.salvage.SalvageLoad;

@@ -2,7 +2,7 @@ package dev.tenure.core.object.lifecycle;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.ObjectKey;
-import dev.tenure.core.object.ownership.HostContext;
+import dev.tenure.core.object.claim.HostContext;
 import dev.tenure.core.storage.history.CopyMarks;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadCheck;

@@ -6,7 +6,7 @@ import dev.tenure.core.log.segment.SegmentScan;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
-import dev.tenure.core.object.ownership.HostContext;
+import dev.tenure.core.object.claim.HostContext;
 import dev.tenure.core.storage.history.HistoryResult;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;

@@ -1,6 +1,6 @@
 package dev.tenure.core.object.salvage;
 
-import dev.tenure.core.object.ownership.OwnedObject;
+import dev.tenure.core.object.claim.OwnedObject;
 import dev.tenure.core.storage.history.HistoryResult;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;

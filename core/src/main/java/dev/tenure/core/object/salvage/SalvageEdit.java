@@ -1,9 +1,9 @@
 package dev.tenure.core.object.salvage;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.object.claim.OwnedObject;
+import dev.tenure.core.object.claim.StateEdit;
 import dev.tenure.core.object.model.PurgeMarks;
-import dev.tenure.core.object.ownership.OwnedObject;
-import dev.tenure.core.object.ownership.StateEdit;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HostWrites;
 import dev.tenure.core.storage.history.LifecycleMarks;

@@ -8,7 +8,7 @@ import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.model.ObjectKey;
-import dev.tenure.core.object.ownership.HostContext;
+import dev.tenure.core.object.claim.HostContext;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.Positions;
 import dev.tenure.core.storage.state.Operation;

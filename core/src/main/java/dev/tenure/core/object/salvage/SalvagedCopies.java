@@ -1,7 +1,7 @@
 package dev.tenure.core.object.salvage;
 
 import dev.tenure.api.Position;
-import dev.tenure.core.object.ownership.OwnedObject;
+import dev.tenure.core.object.claim.OwnedObject;
 import dev.tenure.core.storage.history.CopyMarks;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryResult;

@@ -2,7 +2,7 @@ package dev.tenure.core.object.turn;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Principal;
-import dev.tenure.core.object.ownership.OwnedObject;
+import dev.tenure.core.object.claim.OwnedObject;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.wire.ByteReader;

@@ -2,10 +2,10 @@ package dev.tenure.core.object.turn;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
+import dev.tenure.core.object.claim.OwnedObject;
 import dev.tenure.core.object.model.InboxEntry;
 import dev.tenure.core.object.model.OutboxEntry;
 import dev.tenure.core.object.model.SystemKeys;
-import dev.tenure.core.object.ownership.OwnedObject;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.storage.state.Operation;

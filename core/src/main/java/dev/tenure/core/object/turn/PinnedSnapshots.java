@@ -2,7 +2,7 @@ package dev.tenure.core.object.turn;
 
 import dev.tenure.api.Position;
 import dev.tenure.core.memory.MemoryBudget;
-import dev.tenure.core.object.ownership.OwnedObject;
+import dev.tenure.core.object.claim.OwnedObject;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.storage.state.StateSnapshot;
 import java.time.Duration;

@@ -2,9 +2,9 @@ package dev.tenure.core.session.routing;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.Member;
-import dev.tenure.core.object.ownership.ObjectDirectory;
-import dev.tenure.core.object.ownership.ObjectDirectory.Hints;
-import dev.tenure.core.object.ownership.ResidentObject;
+import dev.tenure.core.object.claim.ResidentObject;
+import dev.tenure.core.object.directory.ObjectDirectory;
+import dev.tenure.core.object.directory.ObjectDirectory.Hints;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.session.endpoint.ObjectEndpoint;
 import dev.tenure.wire.HostError;

@@ -5,7 +5,7 @@ import dev.tenure.api.Principal;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.Member;
-import dev.tenure.core.object.ownership.ObjectDirectory.Hints;
+import dev.tenure.core.object.directory.ObjectDirectory.Hints;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.SlicedVisit;
 import dev.tenure.core.session.endpoint.EncodedFrame;

@@ -4,7 +4,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.core.model.IncarnationId;
-import dev.tenure.core.object.ownership.ObjectDirectory.Hints;
+import dev.tenure.core.object.directory.ObjectDirectory.Hints;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.session.endpoint.PlainMessage;

@@ -3,7 +3,7 @@ package dev.tenure.core.session.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Position;
-import dev.tenure.core.object.ownership.ObjectDirectory;
+import dev.tenure.core.object.directory.ObjectDirectory;
 import dev.tenure.core.session.Session;
 import dev.tenure.core.session.admission.InputBudget;
 import dev.tenure.core.session.endpoint.EncodedFrame;

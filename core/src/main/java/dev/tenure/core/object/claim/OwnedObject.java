@@ -1,0 +1,156 @@
+package dev.tenure.core.object.claim;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.core.cluster.ReplicatedLog;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.object.model.PurgeRequest;
+import dev.tenure.core.storage.history.Claim;
+import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HistoryPoint;
+import dev.tenure.core.storage.history.HistoryResult;
+import dev.tenure.core.storage.history.LostWrites;
+import dev.tenure.core.storage.history.RestoredState;
+import dev.tenure.core.storage.state.ObjectState;
+import dev.tenure.core.storage.state.WriteRecord;
+import dev.tenure.wire.HostError;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * One epoch of an object that this node has claimed, as its actor uses it.
+ *
+ * <p>Reads cover every appended record, committed or not, so their results pass the output gate.
+ * Callbacks may run inside the call, and may run after the object has stopped.
+ *
+ * <p>Thread: the event loop.
+ */
+public interface OwnedObject {
+  ObjectId getId();
+
+  ObjectKey getKey();
+
+  long getEpoch();
+
+  /** Whether this claim created the head, so that the object has had no other owner. */
+  boolean isFirstClaim();
+
+  ReplicatedLog getLog();
+
+  /** Runs {@code onEnabled} once the latest stored format is enabled, unless the object stops. */
+  void requireLatestFormat(Runnable onEnabled);
+
+  /** Returns the state. It is not available between a hibernation and {@link #loadState}. */
+  ObjectState getState();
+
+  /** Replaces the state with an equal one, after a turn that may still touch it was abandoned. */
+  void replaceState(ObjectState state);
+
+  /** Whether the node's objects are so far over its memory limit that none may grow. */
+  boolean isMemoryExhausted();
+
+  /**
+   * Returns a counter that rises by what a snapshot would retain of the data that writes replace.
+   */
+  long getSupersededBytes();
+
+  /** Takes over a turn's grants of the write overdraft, until the state leaves memory. */
+  void addWriteOverdraft(long byteCount);
+
+  /** Returns how many owners in a row, lately, ended without releasing the object. */
+  int getRecentTakeoverCount();
+
+  /** Reloads the state after {@link ResidentObject#tryHibernate}. On failure it is aborted. */
+  void loadState(Runnable onLoaded);
+
+  /** Whether {@link #loadState} has an image, and therefore does not need the bucket. */
+  boolean hasImage();
+
+  /** Returns the position of the last write, or {@link Position#START} before the first. */
+  Position getLastPosition();
+
+  /**
+   * Returns the sequence that an import continued, before which the object was empty; otherwise 0.
+   */
+  long getImportedSequence();
+
+  /** Returns the sequence after which the history has records. */
+  long getStartSequence();
+
+  /** Returns the highest schema version of any write, or 0 before the first. */
+  int getSchemaVersion();
+
+  Claim getClaim();
+
+  Head getHead();
+
+  /** See {@link Claim#isUndeclaredLoss}. */
+  boolean isUndeclaredLoss(Position position, Position survivingPosition);
+
+  /**
+   * Records that a client holds the lost {@code position}. In a bucket outage, {@code onDone} runs
+   * first.
+   */
+  void reportLoss(Position position, Position survivingPosition, Runnable onDone);
+
+  /**
+   * Logs a record, retains it for the next checkpoint, and returns its log offset. Its position is
+   * this epoch and the next sequence. The caller has already applied it to the state.
+   */
+  long append(WriteRecord record);
+
+  /**
+   * Finds the last write that is not after {@code position} in epoch or in sequence. The result
+   * equals {@code position} exactly if that is in the history or has sequence 0 (R15). The callback
+   * runs inside the call unless the epoch is older than the head's epoch table.
+   */
+  void findSurvivingPosition(Position position, Consumer<HistoryResult<Position>> callback);
+
+  /** Whether {@link #findSurvivingPosition} has to read the bucket. */
+  boolean needsBucketToCheck(Position position);
+
+  /** Whether {@code position} is in the history, as far as that is known without the bucket. */
+  boolean isRecentPosition(Position position);
+
+  /** Finds the {@code salvaged} writes that the history lacks. */
+  void selectLostWrites(List<WriteRecord> salvaged, Consumer<HistoryResult<LostWrites>> callback);
+
+  /** Returns an estimate of the bytes of the records after {@code sequence}. */
+  long estimateBytesAfter(long sequence);
+
+  /** Whether those records need no bucket request. */
+  boolean isLocalAfter(long sequence);
+
+  /**
+   * Reads consecutive records from {@code afterSequence + 1}. It stops at the last one appended
+   * before the call, or at the first that brings the total to {@code maxBytes}.
+   */
+  void readRecords(
+      long afterSequence, long maxBytes, Consumer<HistoryResult<List<WriteRecord>>> callback);
+
+  /** Builds a separate copy of the state as it was at {@code point}. */
+  void readState(HistoryPoint point, Consumer<HistoryResult<RestoredState>> callback);
+
+  /**
+   * Checkpoints every appended record, unless the log can replace the entry. When {@code onDone}
+   * runs, a wake-up entry with the time {@code firedMillis} that was listed before this call may be
+   * deleted. It never runs if the object stops first.
+   */
+  void checkpoint(long firedMillis, Runnable onDone);
+
+  /**
+   * Carries out {@code request}, and reports why not, if it fails. It reports nothing if the object
+   * stops first.
+   */
+  void purgeHistory(PurgeRequest request, Consumer<Optional<HostError>> callback);
+
+  /** Starts a release (R14), which calls {@link ResidentObject#stop}. */
+  void release();
+
+  /**
+   * Stops the object, replaces its head with a tombstone, and erases its history. The latest format
+   * must be enabled.
+   */
+  void delete();
+}
