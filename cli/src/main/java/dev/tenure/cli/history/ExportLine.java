@@ -2,7 +2,7 @@ package dev.tenure.cli.history;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.ObjectKey;
-import dev.tenure.core.storage.history.ExportedEpochs;
+import dev.tenure.core.storage.maintenance.ExportedEpochs;
 import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.StateView;
 

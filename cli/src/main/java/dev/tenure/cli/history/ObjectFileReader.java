@@ -1,7 +1,7 @@
 package dev.tenure.cli.history;
 
 import dev.tenure.cli.common.Output;
-import dev.tenure.core.storage.history.ObjectImporter;
+import dev.tenure.core.storage.maintenance.ObjectImporter;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.wire.MalformedDataException;
 import java.io.Closeable;

@@ -1,9 +1,9 @@
 package dev.tenure.cli.scan;
 
 import dev.tenure.cli.common.BucketSession;
-import dev.tenure.core.storage.history.CreationBatch;
-import dev.tenure.core.storage.history.HeadInstaller;
 import dev.tenure.core.storage.history.WakeUpEntry;
+import dev.tenure.core.storage.maintenance.CreationBatch;
+import dev.tenure.core.storage.maintenance.HeadInstaller;
 import dev.tenure.wire.FormatVersion;
 import java.io.PrintWriter;
 import java.util.Collection;

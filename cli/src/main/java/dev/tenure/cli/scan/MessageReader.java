@@ -12,7 +12,7 @@ import dev.tenure.core.object.model.SystemKeys;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.Mark;
-import dev.tenure.core.storage.history.ObjectImporter;
+import dev.tenure.core.storage.maintenance.ObjectImporter;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.WriteRecord;

@@ -3,7 +3,7 @@ package dev.tenure.cli.history;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tenure.core.storage.history.ObjectImporter.Source;
+import dev.tenure.core.storage.maintenance.ObjectImporter.Source;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.OperationBatch;
 import dev.tenure.node.common.OperatorException;

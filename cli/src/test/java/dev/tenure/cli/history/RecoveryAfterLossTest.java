@@ -16,7 +16,7 @@ import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.LossReport;
-import dev.tenure.core.storage.history.OwnerResolver;
+import dev.tenure.core.storage.maintenance.OwnerResolver;
 import dev.tenure.wire.FormatVersion;
 import java.io.IOException;
 import java.nio.file.Files;

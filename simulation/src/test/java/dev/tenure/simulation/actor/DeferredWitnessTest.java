@@ -10,7 +10,7 @@ import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.storage.history.HeadStatus;
 import dev.tenure.core.storage.history.HeadWitness;
-import dev.tenure.core.storage.history.ObjectRepair.Outcome;
+import dev.tenure.core.storage.maintenance.ObjectRepair.Outcome;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.fleet.SimulationConfigs;
 import java.time.Duration;

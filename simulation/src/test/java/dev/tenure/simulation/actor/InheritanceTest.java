@@ -17,7 +17,7 @@ import dev.tenure.core.storage.history.BucketHistories;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryKeys;
-import dev.tenure.core.storage.history.OwnerResolver;
+import dev.tenure.core.storage.maintenance.OwnerResolver;
 import dev.tenure.simulation.fleet.DataDirectory;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.objects.BucketAccess;

@@ -16,7 +16,7 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.object.model.SystemKeys;
 import dev.tenure.core.storage.history.HistoryKeys;
-import dev.tenure.core.storage.history.ObjectImporter;
+import dev.tenure.core.storage.maintenance.ObjectImporter;
 import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.OperationBatch;

@@ -5,7 +5,7 @@ import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import dev.tenure.api.Alarm;
 import dev.tenure.api.ObjectContext;
 import dev.tenure.api.Position;
-import dev.tenure.core.storage.history.ObjectImporter;
+import dev.tenure.core.storage.maintenance.ObjectImporter;
 import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.OperationBatch;

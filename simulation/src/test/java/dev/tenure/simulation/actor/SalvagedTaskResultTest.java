@@ -11,7 +11,7 @@ import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.object.model.OutboxEntry;
 import dev.tenure.core.storage.history.HistoryConfig;
-import dev.tenure.core.storage.history.ObjectImporter;
+import dev.tenure.core.storage.maintenance.ObjectImporter;
 import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.OperationBatch;

@@ -19,7 +19,7 @@ import dev.tenure.core.object.script.ScriptCommit;
 import dev.tenure.core.object.script.ScriptEvent;
 import dev.tenure.core.object.script.ScriptHost;
 import dev.tenure.core.object.turn.ScriptObject;
-import dev.tenure.core.storage.history.ObjectImporter;
+import dev.tenure.core.storage.maintenance.ObjectImporter;
 import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.OperationBatch;

@@ -37,7 +37,7 @@ import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.SlicedVisit;
 import dev.tenure.core.storage.history.HeldHeads;
 import dev.tenure.core.storage.history.HistoryResult;
-import dev.tenure.core.storage.history.HoldSweeper;
+import dev.tenure.core.storage.maintenance.HoldSweeper;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.ErrorCode;

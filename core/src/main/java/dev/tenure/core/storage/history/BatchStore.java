@@ -52,7 +52,8 @@ public final class BatchStore {
     }
   }
 
-  void findUncommittedBatch(UUID id, Consumer<HistoryResult<Optional<BatchRecord>>> callback) {
+  public void findUncommittedBatch(
+      UUID id, Consumer<HistoryResult<Optional<BatchRecord>>> callback) {
     if (committedIds.contains(id)) {
       callback.accept(new Success<>(Optional.empty()));
       return;
@@ -79,7 +80,7 @@ public final class BatchStore {
   }
 
   /** Stores {@code batch}, unless another run of its command has. */
-  void createBatch(BatchRecord batch, Runnable onStored) {
+  public void createBatch(BatchRecord batch, Runnable onStored) {
     byte[] body = Json.encode(batch, FormatVersion.ERASURE_LIMIT);
     Runnable create = () -> writer.write(PREFIX + batch.id(), null, body, _ -> onStored.run());
     if (batch.state() == State.STAGING) {
@@ -95,7 +96,7 @@ public final class BatchStore {
   }
 
   /** Sets {@code next} if the state is {@code expected}, and reports the batch afterwards. */
-  void changeState(
+  public void changeState(
       UUID id, State expected, State next, Consumer<HistoryResult<BatchRecord>> callback) {
     String key = PREFIX + id;
     BiConsumer<String, BatchRecord> onBatch =

@@ -22,7 +22,7 @@ import java.util.function.Supplier;
  *
  * <p>Thread: any.
  */
-final class BlobCodec {
+public final class BlobCodec {
   private static final Envelope CHUNK = new Envelope("chunk", "TNCH", 64 << 20);
   private static final Envelope PAGE = new Envelope("index page", "TNIX", 1 << 20);
   private static final Envelope PART = new Envelope("snapshot part", "TNSN", 1 << 30);
@@ -35,7 +35,7 @@ final class BlobCodec {
     return CHUNK.wrap(writer);
   }
 
-  static RecordRun decodeChunk(ObjectKey objectKey, IndexEntry entry, byte[] stored) {
+  public static RecordRun decodeChunk(ObjectKey objectKey, IndexEntry entry, byte[] stored) {
     return decodeChunk(
         objectKey,
         entry.id(),
@@ -46,7 +46,7 @@ final class BlobCodec {
         });
   }
 
-  static RecordRun decodeChunk(
+  public static RecordRun decodeChunk(
       ObjectKey objectKey, BlobId id, byte[] stored, Consumer<RecordRun> validator) {
     return decode(
         CHUNK,
@@ -114,7 +114,8 @@ final class BlobCodec {
   /**
    * Describes the snapshot whose part 0 is {@code stored}, with estimated sizes; empty for a delta.
    */
-  static Optional<SnapshotRef> findFullSnapshot(ObjectKey objectKey, BlobId id, byte[] stored) {
+  public static Optional<SnapshotRef> findFullSnapshot(
+      ObjectKey objectKey, BlobId id, byte[] stored) {
     ByteReader part = unwrapPart(objectKey, id, 0, stored);
     PartHeader header = PartHeader.read(part, FormatVersion.requireReadable(part.readByte()));
     var mark = new Mark(header.getPosition(), header.getTimeMillis());

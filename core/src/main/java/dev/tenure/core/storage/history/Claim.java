@@ -125,7 +125,7 @@ public record Claim(
         appliedWork);
   }
 
-  Claim withBaseEpoch(long newBaseEpoch) {
+  public Claim withBaseEpoch(long newBaseEpoch) {
     return new Claim(
         owner,
         Math.max(epoch, newBaseEpoch),
@@ -190,11 +190,11 @@ public record Claim(
     return new Claim(owner, epoch, baseEpoch, losses, takeovers, timeMillis, appliedWork);
   }
 
-  Claim withLosses(List<LossEntry> entries) {
+  public Claim withLosses(List<LossEntry> entries) {
     return new Claim(owner, epoch, baseEpoch, entries, takeovers, indexedWakeUpMillis, appliedWork);
   }
 
-  Claim withAppliedWork(AppliedWork work) {
+  public Claim withAppliedWork(AppliedWork work) {
     return new Claim(owner, epoch, baseEpoch, losses, takeovers, indexedWakeUpMillis, work);
   }
 

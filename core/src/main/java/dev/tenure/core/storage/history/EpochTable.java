@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
  * table are resolved through the history's index instead, so the table stays bounded.
  */
 public record EpochTable(List<Position> firstPositions) {
-  static final EpochTable EMPTY = new EpochTable(List.of());
+  public static final EpochTable EMPTY = new EpochTable(List.of());
 
   /** Returns the table with {@code first} as the start of its epoch, unless it has that epoch. */
-  EpochTable add(Position first, int maxEpochCount) {
+  public EpochTable add(Position first, int maxEpochCount) {
     if (!firstPositions.isEmpty() && firstPositions.getLast().epoch() == first.epoch()) {
       return this;
     }
@@ -36,7 +36,7 @@ public record EpochTable(List<Position> firstPositions) {
    * Returns the last write that is not after {@code position} in epoch or in sequence, in a history
    * that ends at {@code lastSequence}; or null if that write is older than the table.
    */
-  @Nullable Position findSurvivingPosition(Position position, long lastSequence) {
+  public @Nullable Position findSurvivingPosition(Position position, long lastSequence) {
     long sequence = Math.min(position.sequence(), lastSequence);
     for (Position first : firstPositions.reversed()) {
       if (first.sequence() <= sequence && first.epoch() <= position.epoch()) {
@@ -52,16 +52,16 @@ public record EpochTable(List<Position> firstPositions) {
     return !firstPositions.isEmpty() && firstPositions.getFirst().epoch() <= epoch;
   }
 
-  EpochTable truncateAfter(long sequence) {
+  public EpochTable truncateAfter(long sequence) {
     return new EpochTable(
         firstPositions.stream().filter(first -> first.sequence() <= sequence).toList());
   }
 
-  void write(ByteWriter writer) {
+  public void write(ByteWriter writer) {
     Fields.writeList(writer, firstPositions, (position, target) -> target.writePosition(position));
   }
 
-  static EpochTable read(ByteReader reader) {
+  public static EpochTable read(ByteReader reader) {
     List<Position> positions = Fields.readList(reader, ByteReader::readPosition);
     Position previous = Position.START;
     for (Position position : positions) {

@@ -44,7 +44,7 @@ public record ErasureLimit(long deletedEpoch, Position purgedPosition, List<Purg
   }
 
   /** Returns this limit without the purges through {@code lastEpoch} or its deleted epoch. */
-  ErasureLimit withoutPurgesThrough(long lastEpoch) {
+  public ErasureLimit withoutPurgesThrough(long lastEpoch) {
     long epoch = Math.max(lastEpoch, deletedEpoch);
     return new ErasureLimit(
         deletedEpoch,

@@ -156,7 +156,7 @@ public record Head(
    * Makes a head without writes start after the epoch of {@code exported}, and continue its
    * sequence.
    */
-  Head continueAfter(Position exported) {
+  public Head continueAfter(Position exported) {
     SnapshotRef start =
         exported.sequence() == 0
             ? null

@@ -177,7 +177,7 @@ public record HeadWitness(
   }
 
   /** Whether the latest head is known to have had other applied work than {@code work}. */
-  boolean contradictsAppliedWork(AppliedWork work) {
+  public boolean contradictsAppliedWork(AppliedWork work) {
     return appliedWorkDigest != UNKNOWN_DIGEST && appliedWorkDigest != work.getDigest();
   }
 
@@ -306,7 +306,7 @@ public record HeadWitness(
    * @param callback gets false if the witness is ahead of {@code head}. In a later epoch, it may
    *     confirm the claim of an earlier head that the bucket has put back.
    */
-  static void excludeEarlierHeads(
+  public static void excludeEarlierHeads(
       BucketClient bucket, ObjectKey objectKey, Head head, Consumer<Boolean> callback) {
     String key = PREFIX + objectKey;
     HeadWitness witness = createForCollection(head);
@@ -335,7 +335,7 @@ public record HeadWitness(
   }
 
   /** Like {@link #store}, without the read, for an object that probably has no witness. */
-  void create(BucketClient bucket, ObjectKey objectKey, Runnable onDone) {
+  public void create(BucketClient bucket, ObjectKey objectKey, Runnable onDone) {
     create(bucket, objectKey, FormatVersion.ERASURE_LIMIT, onDone);
   }
 

@@ -32,17 +32,17 @@ public final class HistoryKeys {
     return BLOB_PREFIX + objectKey + "/";
   }
 
-  static String getEntryKey(ObjectKey objectKey, IndexEntry entry) {
+  public static String getEntryKey(ObjectKey objectKey, IndexEntry entry) {
     return entry.isChunk()
         ? getChunkKey(objectKey, entry.id())
         : getBlobKey(objectKey, entry.id(), "index");
   }
 
-  static String getChunkKey(ObjectKey objectKey, BlobId id) {
+  public static String getChunkKey(ObjectKey objectKey, BlobId id) {
     return getBlobKey(objectKey, id, "chunk");
   }
 
-  static String getPartKey(ObjectKey objectKey, BlobId snapshotId, int partIndex) {
+  public static String getPartKey(ObjectKey objectKey, BlobId snapshotId, int partIndex) {
     return getBlobKey(objectKey, snapshotId, "snapshot." + partIndex);
   }
 
@@ -60,7 +60,7 @@ public final class HistoryKeys {
     return matcher.matches() ? Optional.of(ObjectKey.parse(matcher.group(1))) : Optional.empty();
   }
 
-  static Optional<BlobId> parseBlobKey(String key) {
+  public static Optional<BlobId> parseBlobKey(String key) {
     Matcher matcher = BLOB_PATTERN.matcher(key);
     if (!matcher.matches()) {
       return Optional.empty();

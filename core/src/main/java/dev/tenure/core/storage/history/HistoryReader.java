@@ -180,7 +180,7 @@ public final class HistoryReader {
   }
 
   /** Reads a snapshot; null stands for the empty state. */
-  void readSnapshot(
+  public void readSnapshot(
       ObjectKey objectKey,
       @Nullable SnapshotRef snapshot,
       Consumer<HistoryResult<StateSnapshot>> callback) {
@@ -227,7 +227,7 @@ public final class HistoryReader {
   }
 
   /** Expands pages level by level, applying {@code selector} to each level, down to chunks. */
-  void listChunks(
+  public void listChunks(
       ObjectKey objectKey,
       List<IndexEntry> entries,
       UnaryOperator<List<IndexEntry>> selector,

@@ -234,7 +234,8 @@ public final class HistoryRewriter {
   }
 
   /** The result is empty if {@code pin} is not in the history. */
-  void storePinnedSnapshot(Position pin, Consumer<HistoryResult<Optional<SnapshotRef>>> callback) {
+  public void storePinnedSnapshot(
+      Position pin, Consumer<HistoryResult<Optional<SnapshotRef>>> callback) {
     storeSnapshot(
         new HistoryPoint.AtPosition(pin),
         pin.sequence(),

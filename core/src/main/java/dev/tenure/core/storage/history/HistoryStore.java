@@ -367,7 +367,8 @@ public final class HistoryStore {
     }
   }
 
-  <T> void readBlob(String key, Function<byte[], T> decoder, Consumer<HistoryResult<T>> callback) {
+  public <T> void readBlob(
+      String key, Function<byte[], T> decoder, Consumer<HistoryResult<T>> callback) {
     readBlob(key, 0, decoder, callback);
   }
 

@@ -20,8 +20,8 @@ public final class HoldKeys {
   private static final String REQUEST_PREFIX = PREFIX + "requests/";
   private static final Pattern REQUEST_PATTERN = Pattern.compile(REQUEST_PREFIX + ID_GROUP + "/.+");
 
-  record HeadKey(UUID holdId, ObjectKey objectKey) {
-    static Optional<HeadKey> parse(String key) {
+  public record HeadKey(UUID holdId, ObjectKey objectKey) {
+    public static Optional<HeadKey> parse(String key) {
       Matcher matcher = HEAD_PATTERN.matcher(key);
       return matcher.matches()
           ? Optional.of(
@@ -45,12 +45,12 @@ public final class HoldKeys {
     return REQUEST_PREFIX + holdId + "/" + objectKey + "-" + position;
   }
 
-  static Optional<UUID> parseHoldKey(String key) {
+  public static Optional<UUID> parseHoldKey(String key) {
     return parseHoldId(HOLD_PATTERN, key);
   }
 
   /** Returns the id of the hold. */
-  static Optional<UUID> parseRequestKey(String key) {
+  public static Optional<UUID> parseRequestKey(String key) {
     return parseHoldId(REQUEST_PATTERN, key);
   }
 

@@ -20,7 +20,7 @@ public record ImportedEpochs(EpochTable table, Position last) {
 
   private static final ImportedEpochs NONE = new ImportedEpochs(EpochTable.EMPTY, Position.START);
 
-  static ImportedEpochs read(StateView state) {
+  public static ImportedEpochs read(StateView state) {
     byte[] value = state.getSystemValue(KEY);
     return value == null ? NONE : decode(value);
   }
@@ -39,7 +39,7 @@ public record ImportedEpochs(EpochTable table, Position last) {
     return new ImportedEpochs(EpochTable.read(reader), reader.readPosition());
   }
 
-  Operation createOperation() {
+  public Operation createOperation() {
     var writer = new ByteWriter();
     table.write(writer);
     return new Operation.SystemPut(KEY, writer.writePosition(last).toByteArray());

@@ -34,7 +34,7 @@ public record LossReport(
     return Json.decode(key, stored, LossReport.class);
   }
 
-  static String getNodeKey(String objectKey, long epoch) {
+  public static String getNodeKey(String objectKey, long epoch) {
     return PREFIX + objectKey + "-" + epoch + ".json";
   }
 

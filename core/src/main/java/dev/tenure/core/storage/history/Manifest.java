@@ -131,7 +131,7 @@ public record Manifest(
   }
 
   /** Returns the entries that have records after the cut. A page may list earlier ones. */
-  List<IndexEntry> dropExpired(List<IndexEntry> entries) {
+  public List<IndexEntry> dropExpired(List<IndexEntry> entries) {
     return selectAfter(entries, getStart().sequence());
   }
 

@@ -33,16 +33,16 @@ public record SnapshotRef(
   }
 
   /** Refers to the empty state at {@code position}, which needs no blob. An import starts there. */
-  static SnapshotRef createEmpty(Position position) {
+  public static SnapshotRef createEmpty(Position position) {
     return new SnapshotRef(new BlobId(0, 0), new Mark(position, 0), 0, 0);
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return partCount == 0;
   }
 
   /** Returns the snapshots whose parts a restore reads: a full one first, and this one last. */
-  List<SnapshotRef> listLayers() {
+  public List<SnapshotRef> listLayers() {
     List<SnapshotRef> layers = parent == null ? new ArrayList<>() : parent.listLayers();
     layers.add(this);
     return layers;
@@ -54,7 +54,7 @@ public record SnapshotRef(
   }
 
   /** Returns the keys of this snapshot's own parts, without those of its parent. */
-  List<String> listPartKeys(ObjectKey objectKey) {
+  public List<String> listPartKeys(ObjectKey objectKey) {
     return IntStream.range(0, partCount)
         .mapToObj(partIndex -> HistoryKeys.getPartKey(objectKey, id, partIndex))
         .toList();
@@ -94,7 +94,7 @@ public record SnapshotRef(
   }
 
   /** Returns the mark of {@code snapshot}; null stands for the empty state. */
-  static Mark getMark(@Nullable SnapshotRef snapshot) {
+  public static Mark getMark(@Nullable SnapshotRef snapshot) {
     return snapshot == null ? Mark.START : snapshot.mark;
   }
 }

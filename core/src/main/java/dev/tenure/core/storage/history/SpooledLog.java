@@ -17,13 +17,13 @@ import java.util.Map;
  *
  * <p>Thread: the event loop adds records, and afterwards any thread reads them.
  */
-final class SpooledLog implements RecordSink {
+public final class SpooledLog implements RecordSink {
   private static final long NO_ADDRESS = -1;
 
   private final RecordSpool spool;
   private final Map<ObjectKey, Long> lastAddresses = new HashMap<>();
 
-  SpooledLog(RecordSpool spool) {
+  public SpooledLog(RecordSpool spool) {
     this.spool = spool;
   }
 
@@ -48,7 +48,7 @@ final class SpooledLog implements RecordSink {
   }
 
   /** An object's positions rise along a log, by epoch and then by sequence. */
-  List<byte[]> readRecordsAfter(ObjectKey objectKey, Position after) {
+  public List<byte[]> readRecordsAfter(ObjectKey objectKey, Position after) {
     var records = new ArrayList<byte[]>();
     long address = lastAddresses.getOrDefault(objectKey, NO_ADDRESS);
     while (address != NO_ADDRESS) {

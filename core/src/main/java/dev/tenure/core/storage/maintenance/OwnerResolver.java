@@ -1,4 +1,4 @@
-package dev.tenure.core.storage.history;
+package dev.tenure.core.storage.maintenance;
 
 import static dev.tenure.core.storage.history.HistoryResult.chain;
 
@@ -15,7 +15,18 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
 import dev.tenure.core.model.Succession;
 import dev.tenure.core.model.Succession.HeirLog;
+import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadCheck;
+import dev.tenure.core.storage.history.HeadStatus;
+import dev.tenure.core.storage.history.HeadWitness;
+import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.core.storage.history.HistoryStore;
+import dev.tenure.core.storage.history.RecordSpool;
+import dev.tenure.core.storage.history.SalvageStore;
+import dev.tenure.core.storage.history.SpooledLog;
+import dev.tenure.core.storage.history.WakeUpEntry;
 import dev.tenure.core.storage.state.WriteRecord;
 import java.util.ArrayList;
 import java.util.HashMap;

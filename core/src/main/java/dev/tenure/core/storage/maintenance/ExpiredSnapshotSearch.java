@@ -1,10 +1,15 @@
-package dev.tenure.core.storage.history;
+package dev.tenure.core.storage.maintenance;
 
 import static dev.tenure.core.storage.history.HistoryResult.chain;
 
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Scheduler;
+import dev.tenure.core.storage.history.History;
+import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.core.storage.history.HistoryStore;
+import dev.tenure.core.storage.history.SnapshotRef;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

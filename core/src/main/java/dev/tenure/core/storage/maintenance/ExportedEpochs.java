@@ -1,6 +1,9 @@
-package dev.tenure.core.storage.history;
+package dev.tenure.core.storage.maintenance;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.storage.history.EpochTable;
+import dev.tenure.core.storage.history.History;
+import dev.tenure.core.storage.history.ImportedEpochs;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.OperationBatch;
 import dev.tenure.core.storage.state.StateView;

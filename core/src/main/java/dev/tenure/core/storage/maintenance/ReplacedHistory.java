@@ -1,9 +1,18 @@
-package dev.tenure.core.storage.history;
+package dev.tenure.core.storage.maintenance;
 
 import static dev.tenure.core.storage.history.Positions.WRITE_ORDER;
 
 import dev.tenure.api.Position;
-import dev.tenure.core.storage.history.HeadInstaller.Target;
+import dev.tenure.core.storage.history.ErasureLimit;
+import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadStatus;
+import dev.tenure.core.storage.history.HeadWitness;
+import dev.tenure.core.storage.history.HistoryResult;
+import dev.tenure.core.storage.history.HistoryStore;
+import dev.tenure.core.storage.history.Positions;
+import dev.tenure.core.storage.history.SalvageStore;
+import dev.tenure.core.storage.history.SnapshotRef;
+import dev.tenure.core.storage.maintenance.HeadInstaller.Target;
 import dev.tenure.core.storage.state.WriteRecord;
 import java.util.Collections;
 import java.util.HashMap;

@@ -1,9 +1,14 @@
-package dev.tenure.core.storage.history;
+package dev.tenure.core.storage.maintenance;
 
 import static dev.tenure.core.storage.history.Positions.WRITE_ORDER;
 
 import dev.tenure.api.Position;
-import dev.tenure.core.storage.history.HistoryRemains.Range;
+import dev.tenure.core.storage.history.Claim;
+import dev.tenure.core.storage.history.EpochTable;
+import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadWitness;
+import dev.tenure.core.storage.history.SnapshotRef;
+import dev.tenure.core.storage.maintenance.HistoryRemains.Range;
 import dev.tenure.core.storage.state.AppliedWork;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,11 +1,25 @@
-package dev.tenure.core.storage.history;
+package dev.tenure.core.storage.maintenance;
 
 import static dev.tenure.core.storage.history.HistoryResult.chain;
 
 import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.port.Bucket;
+import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadCheck;
+import dev.tenure.core.storage.history.HeadWitness;
+import dev.tenure.core.storage.history.HeldHeads;
+import dev.tenure.core.storage.history.History;
+import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.core.storage.history.HistoryPoint;
+import dev.tenure.core.storage.history.HistoryReader;
+import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.core.storage.history.HistoryStore;
+import dev.tenure.core.storage.history.Manifest;
+import dev.tenure.core.storage.history.Parallel;
+import dev.tenure.core.storage.history.SnapshotRef;
+import dev.tenure.core.storage.history.StoredHead;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

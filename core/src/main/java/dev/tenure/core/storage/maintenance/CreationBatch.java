@@ -1,4 +1,4 @@
-package dev.tenure.core.storage.history;
+package dev.tenure.core.storage.maintenance;
 
 import static dev.tenure.core.storage.history.HistoryResult.chain;
 
@@ -7,10 +7,17 @@ import dev.tenure.api.Position;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
 import dev.tenure.core.model.Sha256;
+import dev.tenure.core.storage.history.BatchRecord;
 import dev.tenure.core.storage.history.BatchRecord.State;
+import dev.tenure.core.storage.history.BatchStore;
+import dev.tenure.core.storage.history.CreationMark;
+import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadStatus;
+import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryResult.Cause;
 import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.wire.ByteReader;
 import java.util.Optional;
 import java.util.UUID;

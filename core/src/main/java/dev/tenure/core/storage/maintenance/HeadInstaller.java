@@ -1,4 +1,4 @@
-package dev.tenure.core.storage.history;
+package dev.tenure.core.storage.maintenance;
 
 import static dev.tenure.core.storage.history.HistoryResult.chain;
 
@@ -6,9 +6,16 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadStatus;
+import dev.tenure.core.storage.history.HeadWitness;
+import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryResult.Cause;
 import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.core.storage.history.HistoryStore;
+import dev.tenure.core.storage.history.LossReport;
+import dev.tenure.core.storage.history.StoredHead;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;

@@ -1,13 +1,30 @@
-package dev.tenure.core.storage.history;
+package dev.tenure.core.storage.maintenance;
 
 import static dev.tenure.core.storage.history.HistoryResult.chain;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.model.ObjectKey;
-import dev.tenure.core.storage.history.HeadInstaller.Target;
+import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadStatus;
+import dev.tenure.core.storage.history.HeadWitness;
+import dev.tenure.core.storage.history.History;
+import dev.tenure.core.storage.history.HistoryConfig;
+import dev.tenure.core.storage.history.HistoryReader;
+import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.core.storage.history.HistoryStore;
+import dev.tenure.core.storage.history.LifecycleMarks;
+import dev.tenure.core.storage.history.LossReport;
+import dev.tenure.core.storage.history.Manifest;
+import dev.tenure.core.storage.history.Parallel;
+import dev.tenure.core.storage.history.Positions;
+import dev.tenure.core.storage.history.SalvageStore;
+import dev.tenure.core.storage.history.SnapshotRef;
+import dev.tenure.core.storage.history.StoredHead;
+import dev.tenure.core.storage.history.WakeUpEntry;
+import dev.tenure.core.storage.maintenance.HeadInstaller.Target;
 import dev.tenure.core.storage.state.ObjectState;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

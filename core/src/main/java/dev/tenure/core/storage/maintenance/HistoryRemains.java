@@ -1,4 +1,4 @@
-package dev.tenure.core.storage.history;
+package dev.tenure.core.storage.maintenance;
 
 import static dev.tenure.core.storage.history.HistoryResult.chain;
 
@@ -6,7 +6,27 @@ import dev.tenure.api.Position;
 import dev.tenure.core.bucket.Envelope;
 import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.storage.history.BlobCodec;
+import dev.tenure.core.storage.history.BlobId;
+import dev.tenure.core.storage.history.EpochTable;
+import dev.tenure.core.storage.history.ErasureLimit;
+import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadStatus;
+import dev.tenure.core.storage.history.HeadWitness;
+import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.core.storage.history.HistoryStore;
+import dev.tenure.core.storage.history.ImportedEpochs;
+import dev.tenure.core.storage.history.LifecycleMarks;
+import dev.tenure.core.storage.history.LossEntry;
+import dev.tenure.core.storage.history.Mark;
+import dev.tenure.core.storage.history.Parallel;
+import dev.tenure.core.storage.history.Positions;
+import dev.tenure.core.storage.history.RecordRun;
+import dev.tenure.core.storage.history.RestoreMarks;
+import dev.tenure.core.storage.history.SalvageStore;
+import dev.tenure.core.storage.history.SnapshotRef;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.ByteReader;

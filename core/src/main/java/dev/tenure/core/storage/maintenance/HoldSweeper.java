@@ -1,9 +1,14 @@
-package dev.tenure.core.storage.history;
+package dev.tenure.core.storage.maintenance;
 
 import dev.tenure.core.model.Countdown;
 import dev.tenure.core.port.Bucket;
+import dev.tenure.core.storage.history.HeadCheck;
+import dev.tenure.core.storage.history.HeadStatus;
+import dev.tenure.core.storage.history.HeldHeads;
 import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.core.storage.history.HistoryStore;
+import dev.tenure.core.storage.history.HoldKeys;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,11 +1,25 @@
-package dev.tenure.core.storage.history;
+package dev.tenure.core.storage.maintenance;
 
 import static dev.tenure.core.storage.history.HistoryResult.chain;
 
 import dev.tenure.api.Position;
 import dev.tenure.core.model.ObjectKey;
-import dev.tenure.core.storage.history.HistoryRemains.Range;
+import dev.tenure.core.storage.history.History;
+import dev.tenure.core.storage.history.HistoryConfig;
+import dev.tenure.core.storage.history.HistoryReader;
+import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.core.storage.history.HistoryRewriter;
+import dev.tenure.core.storage.history.HistoryStore;
+import dev.tenure.core.storage.history.Manifest;
+import dev.tenure.core.storage.history.ManifestWriter;
+import dev.tenure.core.storage.history.Mark;
+import dev.tenure.core.storage.history.Parallel;
+import dev.tenure.core.storage.history.Pins;
+import dev.tenure.core.storage.history.RecordBuffer;
+import dev.tenure.core.storage.history.RecordRun;
+import dev.tenure.core.storage.history.SnapshotRef;
+import dev.tenure.core.storage.maintenance.HistoryRemains.Range;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.WriteRecord;
 import java.util.List;

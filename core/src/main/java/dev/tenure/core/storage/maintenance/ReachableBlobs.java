@@ -1,9 +1,16 @@
-package dev.tenure.core.storage.history;
+package dev.tenure.core.storage.maintenance;
 
 import static dev.tenure.core.storage.history.HistoryResult.chain;
 
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.core.storage.history.HistoryReader;
+import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.core.storage.history.HistoryStore;
+import dev.tenure.core.storage.history.IndexEntry;
+import dev.tenure.core.storage.history.Manifest;
+import dev.tenure.core.storage.history.SnapshotRef;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
