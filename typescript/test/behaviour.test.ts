@@ -120,6 +120,13 @@ const SCENARIO_RESULTS: Record<string, unknown> = {
   omitEmptyBody: [204, 304],
   decodeStubResponse: Array(3).fill('content'),
   abortStubFetch: [containing('TimeoutError'), containing('AbortError')],
+  followStubRedirects: [
+    'http://target/moved,true,GET /moved,',
+    'http://target/moved,true,POST /moved,body',
+    'http://target/?redirect=302,false,,',
+    containing('TypeError: Too many redirects'),
+  ],
+  waitForLongTimers: [false, 'Error: aborted'],
   disposeResult: { key: 1 },
   setAlarmOfField: 'fired',
   setEventTimeout: [null, 500],
@@ -262,6 +269,15 @@ describe.each([
       true,
       'content',
     ]);
+  });
+
+  test.each([
+    ['HEAD', '3000'],
+    ['GET', '0'],
+  ])('answers %s without a body with the length %s', async (method, length) => {
+    const response = await fetch(`${server.url}/targets/length?length=3000`, { method });
+
+    expect(response.headers.get('content-length')).toBe(length);
   });
 
   test('answers an exception of the entry with 500', async () => {

@@ -1,5 +1,6 @@
 /** The application's code that runs outside any object, on the node that accepted the client. */
 import { describeError } from './conversions.js';
+import { trackEntryWork } from './entry-work.js';
 import { checkSize, MAX_CLAIM_NAME_BYTES } from './limits.js';
 import { env, waitUntil } from './modules/cloudflare-workers.js';
 import { RefusedError } from './modules/tenure-objects.js';
@@ -54,7 +55,7 @@ export async function serveEntry(
         : defaultExport
     ) as EntryHandler;
     const response = handler.fetch
-      ? await handler.fetch(createRequest(request), env, context)
+      ? await trackEntryWork(handler.fetch(createRequest(request), env, context))
       : new Response('Not found', { status: 404 });
     return await bufferResponse(response, describeClosedUpgrade);
   } catch (error) {

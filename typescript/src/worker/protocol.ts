@@ -134,6 +134,7 @@ export type HostMessage =
   | { t: 'principal'; g: number; socket: number; principal: Principal }
   | { t: 'released'; g: number; sequence: number }
   | { t: 'read'; id: number; g: number; socket: number; byteCount: number }
+  | { t: 'drain'; id: number; isFinal: boolean }
   | { t: 'limit'; byteCount: number }
   | { t: 'discard'; g: number };
 
@@ -182,7 +183,8 @@ export interface Commit {
 }
 
 export type WorkerMessage =
-  | { t: 'ready' }
+  | { t: 'ready'; answersDrain: true }
+  | { t: 'drained'; id: number }
   | { t: 'fetched'; id: number; response: WireResponse }
   /** An exception outside any object. Nodes of 0.3.0 ignore an unknown id, but no unknown type. */
   | { t: 'fetched'; id: 0; isUncaught: true }

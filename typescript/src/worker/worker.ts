@@ -1,6 +1,7 @@
 import { connect } from 'node:net';
 import { hasFeature, type ApplicationConfiguration } from '../configuration.js';
 import { Channel, type FrameBlob } from './channel.js';
+import { drainEntryWork } from './entry-work.js';
 import { authorizeClient, serveEntry } from './entry.js';
 import { getCurrentSection } from './input-gate.js';
 import { startMemoryGuard } from './memory-guard.js';
@@ -100,6 +101,8 @@ class Worker {
       this.#channel.sendMessage({ t: 'abort', g, message, repeatsEvents: true, isGuilty }),
     );
     const { variables, typesByBinding } = this.#configuration;
+    // On a plain object, a variable such as TZ does not reconfigure Node.js.
+    process.env = { ...process.env };
     for (const [name, value] of Object.entries({ ...variables, ...settings })) {
       env[name] = value;
       process.env[name] = typeof value === 'string' ? value : JSON.stringify(value);
@@ -112,7 +115,7 @@ class Worker {
     }
     installGlobals();
     this.#application = await this.#loadApplication();
-    this.#channel.sendMessage({ t: 'ready' });
+    this.#channel.sendMessage({ t: 'ready', answersDrain: true });
     setEntryFailureListener(() =>
       this.#channel.sendMessage({ t: 'fetched', id: 0, isUncaught: true }),
     );
@@ -169,6 +172,11 @@ class Worker {
               id: message.id,
               response: channel.moveBody(response),
             }),
+        );
+        return;
+      case 'drain':
+        void drainEntryWork(message.isFinal).then(() =>
+          channel.sendMessage({ t: 'drained', id: message.id }),
         );
         return;
       case 'authorize':

@@ -1,4 +1,5 @@
 /** The module `cloudflare:workers`. */
+import { trackEntryWork } from '../entry-work.js';
 import { getCurrentSection } from '../input-gate.js';
 import { reportUncaught } from '../uncaught.js';
 
@@ -25,11 +26,11 @@ export class RpcTarget {
   readonly [Symbol.toStringTag] = 'RpcTarget';
 }
 
-/** Keeps the current object in memory until `promise` settles. */
+/** Keeps the current object in memory, or the entry's worker running, until `promise` settles. */
 export function waitUntil(promise: unknown): void {
   const owner = getCurrentSection()?.gate.owner;
   const release = owner?.retain();
-  void Promise.resolve(promise)
+  void (owner ? Promise.resolve(promise) : trackEntryWork(promise))
     .catch((error: unknown) => reportUncaught('Uncaught in waitUntil()', error, owner))
     .finally(release);
 }

@@ -3,6 +3,7 @@ import { getCurrentSection, runGatedIo } from '../input-gate.js';
 import type { BufferedRequest, BufferedResponse, ObjectAddress } from '../protocol.js';
 import { registerHostClass } from '../storage/cloneable.js';
 import { bufferRequest, createResponse, Request } from '../web/http.js';
+import { followRedirects } from '../web/redirects.js';
 import { CallSequence } from './call-order.js';
 import { DurableObjectId } from './object-id.js';
 import { decodeRpcResponse, encodeRpcRequest } from './rpc.js';
@@ -48,11 +49,15 @@ function createStub(id: DurableObjectId, invoke: Invoker): object {
   };
   const callMember = (member: string, parameters: unknown[] | null) =>
     sendRequest(() => encodeRpcRequest(member, parameters)).then(decodeRpcResponse);
-  const fetch = (input: RequestInfo | URL, init?: RequestInit) =>
-    sendRequest(
-      () => bufferRequest(new Request(input, init)),
-      init?.signal ?? (input instanceof Request ? input.signal : undefined),
-    ).then(createResponse);
+  const fetch = async (input: RequestInfo | URL, init?: RequestInit) => {
+    const request = new Request(input, init);
+    const signal = init?.signal ?? (input instanceof Request ? input.signal : undefined);
+    const sendFetch = (outbound: BufferedRequest | Promise<BufferedRequest>) =>
+      sendRequest(() => outbound, signal).then(createResponse);
+    const first = bufferRequest(request);
+    const response = await sendFetch(first);
+    return followRedirects(request.redirect, await first, response, sendFetch);
+  };
 
   return new Proxy(
     { id, name: id.name, fetch },

@@ -15,6 +15,7 @@ import { streamClasses } from './streams.js';
 import {
   clearImmediate,
   clearTimer,
+  createTimeoutSignal,
   scheduler,
   setImmediate,
   setInterval,
@@ -46,6 +47,7 @@ export function installGlobals(): void {
   gateComputations(Object.getPrototypeOf(crypto.subtle) as object);
   gateComputations(WebAssembly, ['compile', 'instantiate']);
   installHeaders();
+  AbortSignal.timeout = createTimeoutSignal;
   const globals = {
     self: globalThis,
     fetch,

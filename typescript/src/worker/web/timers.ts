@@ -7,14 +7,41 @@ import { runWhenAdmitted } from './promise.js';
 type Callback = (...parameters: unknown[]) => void;
 type Timer = number | NodeJS.Timeout;
 
+/** Node.js fires a timer with a longer delay at once. */
+const MAX_NATIVE_DELAY_MILLIS = 2 ** 31 - 1;
+
 const cancellersById = new Map<number, () => void>();
 let lastTimerId = 0;
 
+/** Reaches a delay of over `MAX_NATIVE_DELAY_MILLIS` in equal steps. */
+function startNativeTimer(
+  isRepeating: boolean,
+  callback: () => void,
+  delayMillis = 0,
+): NodeJS.Timeout {
+  const stepCount = Math.ceil(delayMillis / MAX_NATIVE_DELAY_MILLIS);
+  if (!(stepCount > 1)) {
+    const start = isRepeating ? nativeTimers.setInterval : nativeTimers.setTimeout;
+    return start(callback, delayMillis);
+  }
+  let elapsedStepCount = 0;
+  const completeStep = () => {
+    if (++elapsedStepCount % stepCount === 0) {
+      if (!isRepeating) {
+        nativeTimers.clearInterval(timer);
+      }
+      callback();
+    }
+  };
+  const stepMillis = stepCount === Infinity ? MAX_NATIVE_DELAY_MILLIS : delayMillis / stepCount;
+  const timer = nativeTimers.setInterval(completeStep, stepMillis);
+  return timer;
+}
+
 function startTimer(isRepeating: boolean, callback: () => void, delayMillis?: number): Timer {
-  const startNativeTimer = isRepeating ? nativeTimers.setInterval : nativeTimers.setTimeout;
   const context = getCurrentContext();
   if (context === undefined) {
-    return startNativeTimer(callback, delayMillis);
+    return startNativeTimer(isRepeating, callback, delayMillis);
   }
   const { gate } = context.section;
   const scope = new AsyncResource('Timer');
@@ -37,7 +64,7 @@ function startTimer(isRepeating: boolean, callback: () => void, delayMillis?: nu
       gate.enqueueTask(runCallback, taskContext);
     }
   };
-  const timer = runOutsideObject(() => startNativeTimer(enqueueCallback, delayMillis));
+  const timer = runOutsideObject(() => startNativeTimer(isRepeating, enqueueCallback, delayMillis));
   let release: (() => void) | undefined = undefined;
   cancellersById.set(id, () => {
     nativeTimers.clearTimeout(timer);
@@ -88,5 +115,30 @@ export function clearImmediate(immediate: NodeJS.Immediate | undefined): void {
 }
 
 export const scheduler = {
-  wait: (delayMillis: number) => new Promise((resolve) => setTimeout(resolve, delayMillis)),
+  wait: (delayMillis: number, { signal }: { signal?: AbortSignal } = {}) =>
+    new Promise<void>((resolve, reject) => {
+      signal?.throwIfAborted();
+      const abort = () => {
+        clearTimer(timer);
+        reject(signal?.reason as Error);
+      };
+      const timer = setTimeout(() => {
+        signal?.removeEventListener('abort', abort);
+        resolve();
+      }, delayMillis);
+      signal?.addEventListener('abort', abort);
+    }),
 };
+
+const createNativeTimeoutSignal = AbortSignal.timeout.bind(AbortSignal);
+
+/** `AbortSignal.timeout` for any delay. */
+export function createTimeoutSignal(delayMillis: number): AbortSignal {
+  if (!(delayMillis > MAX_NATIVE_DELAY_MILLIS)) {
+    return createNativeTimeoutSignal(delayMillis);
+  }
+  const controller = new AbortController();
+  const reason = new DOMException('The operation was aborted due to timeout', 'TimeoutError');
+  setTimeout(() => controller.abort(reason), delayMillis);
+  return controller.signal;
+}

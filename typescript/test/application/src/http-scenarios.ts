@@ -49,3 +49,28 @@ export const setEventTimeout: Scenario = (ctx) => {
   ctx.setHibernatableWebSocketEventTimeout(500);
   return [first, ctx.getHibernatableWebSocketEventTimeout()];
 };
+
+export const followStubRedirects: Scenario = async (_ctx, env) => {
+  const target = createTarget(env);
+  const describeResponse = async (status: number, init?: RequestInit) => {
+    const response = await target.fetch(`http://target/?redirect=${status}`, init);
+    const { url, redirected, headers } = response;
+    return [url, redirected, headers.get('x-request'), await response.text()].join();
+  };
+  return [
+    await describeResponse(302, { method: 'POST', body: 'body' }),
+    await describeResponse(307, { method: 'POST', body: 'body' }),
+    await describeResponse(302, { redirect: 'manual' }),
+    await captureError(() => target.fetch('http://target/loop?redirect=301')),
+  ];
+};
+
+export const waitForLongTimers: Scenario = async () => {
+  const delayMillis = 2 ** 31 + 1;
+  const controller = new AbortController();
+  const signal = AbortSignal.timeout(delayMillis);
+  const outcome = captureError(() => scheduler.wait(delayMillis, { signal: controller.signal }));
+  await scheduler.wait(50);
+  controller.abort(new Error('aborted'));
+  return [signal.aborted, await outcome];
+};

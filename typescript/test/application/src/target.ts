@@ -27,6 +27,11 @@ export class Target extends DurableObject<Env> {
     }
     if (search === '?slow') {
       await scheduler.wait(20_000);
+    } else if (search.startsWith('?redirect=')) {
+      const location = pathname === '/loop' ? request.url : '/moved';
+      return new Response(null, { status: Number(search.split('=')[1]), headers: { location } });
+    } else if (search.startsWith('?length=')) {
+      return new Response(null, { headers: { 'content-length': search.split('=')[1] ?? '' } });
     } else if (search === '?encoding=manual') {
       const body = new Blob(['content']).stream().pipeThrough(new CompressionStream('gzip'));
       return new Response(body, { headers: { 'content-encoding': 'gzip' }, encodeBody: 'manual' });

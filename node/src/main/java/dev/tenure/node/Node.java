@@ -48,6 +48,7 @@ import dev.tenure.wire.SupportedVersions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -383,6 +384,12 @@ public final class Node implements AdminBackend {
         .addKeyValue("cause", cause)
         .log("Shutting down: handing over objects and closing the log");
     gateway.markNotReady().join();
+    long deadlineNanos = System.nanoTime() + config.getShutdownTimeout().toNanos();
+    if (script != null) {
+      // Before the handover, because no other node may be left to run the objects that it calls.
+      script.drainEntry(false, config.getShutdownTimeout().dividedBy(4));
+    }
+    Duration timeout = Duration.ofNanos(deadlineNanos - System.nanoTime());
     boolean isClean =
         adapters
             .loops()
@@ -390,11 +397,13 @@ public final class Node implements AdminBackend {
             .<Boolean>startOperation(
                 onDone ->
                     core.shutDown(
-                        config.getShutdownTimeout(),
-                        () -> onDone.accept(core.getClusterStatus().diskDiscardable())))
-            .completeOnTimeout(false, config.getShutdownTimeout().toMillis(), TimeUnit.MILLISECONDS)
+                        timeout, () -> onDone.accept(core.getClusterStatus().diskDiscardable())))
+            .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
             .join();
     gateway.close();
+    if (script != null) {
+      script.drainEntry(true, Duration.ofNanos(deadlineNanos - System.nanoTime()));
+    }
     NodeTracer tracer = adapters.metrics().getTracer();
     if (tracer != null) {
       tracer.close();

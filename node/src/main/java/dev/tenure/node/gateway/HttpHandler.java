@@ -217,14 +217,14 @@ final class HttpHandler implements ClientConnection.Protocol {
   }
 
   void sendReply(HttpReply reply) {
-    HttpHeaders headers =
-        reply.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, reply.body().length);
+    boolean isHead = request != null && request.method().equals(HttpMethod.HEAD);
+    reply.setContentLength(isHead);
+    HttpHeaders headers = reply.headers();
     if (!isKeepAlive) {
       headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
     } else if (request != null && !request.protocolVersion().isKeepAliveDefault()) {
       headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
     }
-    boolean isHead = request != null && request.method().equals(HttpMethod.HEAD);
     HttpReply sent = isHead ? new HttpReply(reply.status(), headers, new byte[0]) : reply;
     request = null;
     // The extra byte stands for the head, so that an empty response is timed as well.

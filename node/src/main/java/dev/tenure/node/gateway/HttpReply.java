@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -29,12 +30,12 @@ record HttpReply(HttpResponseStatus status, HttpHeaders headers, byte[] body) {
   private static final AsciiString CONTENT_TYPE_OPTIONS =
       AsciiString.cached("x-content-type-options");
   private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
+  private static final Pattern LENGTH = Pattern.compile("[0-9]{1,18}");
 
   /** An object cannot set these: they frame the message, or are the host's own statements. */
   private static final Set<String> RESERVED_HEADERS =
       Set.of(
           "connection",
-          "content-length",
           "date",
           "keep-alive",
           "tenure-owner",
@@ -104,6 +105,22 @@ record HttpReply(HttpResponseStatus status, HttpHeaders headers, byte[] body) {
       }
     }
     return reply;
+  }
+
+  /**
+   * Replaces the application's {@code Content-Length} by the body's, unless it describes a body
+   * that the response omits: that of a HEAD request, or of status 304.
+   */
+  void setContentLength(boolean isHead) {
+    boolean isNotModified = status.equals(HttpResponseStatus.NOT_MODIFIED);
+    String declared = String.join(",", headers.getAll(HttpHeaderNames.CONTENT_LENGTH));
+    if ((isHead || isNotModified) && body.length == 0 && LENGTH.matcher(declared).matches()) {
+      return;
+    }
+    headers.remove(HttpHeaderNames.CONTENT_LENGTH);
+    if (!isNotModified) {
+      headers.setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+    }
   }
 
   static HttpReply createProblem(HostError error) {

@@ -25,6 +25,7 @@ import dev.tenure.wire.HostError;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -167,6 +168,21 @@ public final class ScriptApplication {
                         ErrorCode.OUTCOME_UNKNOWN,
                         "the entry's worker has ended, or did not answer within %d s"
                             .formatted(ENTRY_TIMEOUT.toSeconds()))));
+  }
+
+  /**
+   * Blocks until the entry's requests and their {@code waitUntil} work have ended, for at most
+   * {@code timeout} or 30 s.
+   *
+   * @param isFinal whether no further request arrives; otherwise later requests are not awaited
+   */
+  public void drainEntry(boolean isFinal, Duration timeout) {
+    Duration limit = Collections.min(List.of(timeout, ShardWorker.ENTRY_WORK_TIMEOUT));
+    runningVersions.stream()
+        .flatMap(version -> version.workers().stream())
+        .map(worker -> worker.drainEntry(isFinal, limit))
+        .toList()
+        .forEach(CompletableFuture::join);
   }
 
   /** Runs {@code purge}, and erases the traces of deleted rows from the current state. */

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,11 @@ final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
 
   /** How long a replaced version's requests and timers may go on. */
   private static final Duration RETIREMENT_TIMEOUT = Duration.ofSeconds(10);
+
+  /**
+   * How long the entry's {@code waitUntil} work may delay the end of a worker, as on Cloudflare.
+   */
+  static final Duration ENTRY_WORK_TIMEOUT = Duration.ofSeconds(30);
 
   private static final Loss REPLACED = new Loss("another version was deployed", false);
 
@@ -82,6 +88,10 @@ final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
   private volatile int failedStartCount;
   private boolean isReady;
   private boolean isStopped;
+
+  /** The worker of an older bundle does not answer {@code drain}. */
+  private volatile boolean answersDrain;
+
   private long exitCount;
   private long lastId;
   private long stateBytes;
@@ -145,7 +155,28 @@ final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
     return stopped;
   }
 
-  /** The first delay is also for an entry's work that continues after its response. */
+  /**
+   * Completes when the entry's requests and their {@code waitUntil} work have ended, or after
+   * {@code timeout}. Thread: any.
+   *
+   * @param isFinal whether no further request arrives; otherwise later requests are not awaited
+   */
+  CompletableFuture<?> drainEntry(boolean isFinal, Duration timeout) {
+    if (!answersDrain) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return call("drain", frame -> frame.getJson().writeBooleanProperty("isFinal", isFinal))
+        .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
+        .handle(
+            (_, failure) -> {
+              if (isFinal && failure != null) {
+                LOG.warn("Dropping the entry's unfinished waitUntil work in {}", name);
+              }
+              return true;
+            });
+  }
+
+  /** The first delay is also for an entry's work that it has not passed to {@code waitUntil}. */
   private void stopWhenIdle(CompletableFuture<Boolean> stopped) {
     scheduler.schedule(
         RETIREMENT_TIMEOUT.toNanos(),
@@ -154,13 +185,20 @@ final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
             stopWhenIdle(stopped);
             return;
           }
-          isStopped = true;
-          WorkerProcess current = process;
-          if (current != null) {
-            current.kill("its version was replaced");
-          }
-          stopped.complete(true);
+          var _ =
+              drainEntry(true, ENTRY_WORK_TIMEOUT)
+                  .thenRun(() -> scheduler.execute(() -> stopProcess(stopped)));
         });
+  }
+
+  private void stopProcess(CompletableFuture<Boolean> stopped) {
+    isStopped = true;
+    answersDrain = false;
+    WorkerProcess current = process;
+    if (current != null) {
+      current.kill("its version was replaced");
+    }
+    stopped.complete(true);
   }
 
   /** Sends a message that has one answer. The result fails if the worker exits. Thread: any. */
@@ -303,6 +341,7 @@ final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
     failedStartCount = isReady ? 0 : previousCount + 1;
     process = null;
     isReady = false;
+    answersDrain = false;
     exitCount++;
     for (WorkerInstance instance : List.copyOf(instances.values())) {
       instance.end(new Loss(exit.message(), false));
@@ -360,6 +399,7 @@ final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
     return switch (type) {
       case "ready" -> {
         Objects.requireNonNull(process).recordIdleBytes();
+        answersDrain = message.path("answersDrain").booleanValue(false);
         yield this::handleReady;
       }
       case "commit" -> {
@@ -387,7 +427,7 @@ final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
         ScriptRequest request = ScriptRequest.read(message.required("request"), frame);
         yield () -> invokeObject(id, message, request);
       }
-      case "fetched", "authorized", "fragment" -> {
+      case "fetched", "authorized", "fragment", "drained" -> {
         long id = message.required("id").longValue();
         yield () -> {
           if (message.path("isUncaught").booleanValue(false)) {

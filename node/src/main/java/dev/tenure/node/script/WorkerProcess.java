@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -167,6 +168,8 @@ final class WorkerProcess {
               .directory(config.directory().toFile())
               .redirectErrorStream(true);
       builder.environment().keySet().removeIf(key -> key.matches("(AWS|TENURE)_.*"));
+      // An object must compute the same dates and texts on every machine.
+      builder.environment().putAll(Map.of("TZ", "UTC", "LC_ALL", "C.UTF-8"));
       // glibc would otherwise raise it, and then keep the memory of a discarded state.
       builder.environment().putIfAbsent("MALLOC_MMAP_THRESHOLD_", String.valueOf(256 << 10));
       Process started = builder.start();
