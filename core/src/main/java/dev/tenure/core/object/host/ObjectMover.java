@@ -136,7 +136,10 @@ final class ObjectMover<R extends ResidentObject> {
       ClaimedObject<R> object = ownership.findObject(move.object().id());
       if (object != null && object.isRunning() && movingObjects.add(object)) {
         // The target would not learn that the sockets have moved on, and so would not follow them.
-        BooleanSupplier isUseful = () -> !move.isFollowing() || areSocketsAt(object, move.target());
+        // A plain socket may also have arrived since the move was planned.
+        BooleanSupplier isUseful =
+            () ->
+                move.isFollowing() ? areSocketsAt(object, move.target()) : !hasPlainSocket(object);
         handOver(
             object,
             move.target(),
@@ -147,6 +150,10 @@ final class ObjectMover<R extends ResidentObject> {
     }
   }
 
+  private boolean hasPlainSocket(ClaimedObject<R> object) {
+    return host.placement().getSockets(object.getId()).plainCount() > 0;
+  }
+
   private boolean areSocketsAt(ClaimedObject<R> object, Member member) {
     return member
         .peer()
@@ -154,7 +161,10 @@ final class ObjectMover<R extends ResidentObject> {
         .equals(host.placement().getSockets(object.getId()).betterGatewayId());
   }
 
-  /** Offers a large object to another node, when idle ones cannot free enough memory. */
+  /**
+   * Offers a large object to another node, when idle ones cannot free enough memory. It has plain
+   * sockets only if all large ones do.
+   */
   void moveForMemory() {
     if (!movingObjects.isEmpty() || !mayMove()) {
       return;
@@ -171,7 +181,9 @@ final class ObjectMover<R extends ResidentObject> {
         () ->
             largeObjects.stream()
                 .filter(object -> object.isRunning() && !object.hasRunningCommand())
-                .max(Comparator.comparingLong(ClaimedObject::getMemoryBytes))
+                .max(
+                    Comparator.comparing((ClaimedObject<R> object) -> !hasPlainSocket(object))
+                        .thenComparingLong(ClaimedObject::getMemoryBytes))
                 .ifPresent(this::offerForMemory));
   }
 

@@ -46,6 +46,17 @@ class MovePlannerTest {
   }
 
   @Test
+  void movesNoObjectWithAPlainSocket() {
+    var forwarded = new Spread(3, 0, 1, null, 0, 0, false);
+    var local = new Spread(3, 3, 1, null, 0, 0, false);
+    assertThat(countMoves(forwarded, 1400, 100)).as("the peer is idle").isZero();
+    isOverloaded = true;
+
+    assertThat(countMoves(forwarded, 1400, 100)).as("this node is saturated").isZero();
+    assertThat(countMoves(local, 1400, 100)).as("this node is saturated").isZero();
+  }
+
+  @Test
   void doesNotMoveAnObjectWhoseLoadIsFanOut() {
     isOverloaded = true;
 
