@@ -28,6 +28,8 @@ const INITIAL_RECONNECT_DELAY_MILLIS = 50;
 const STABLE_CONNECTION_MILLIS = 2000;
 /** Refused upgrades cycle through this many attempt numbers, and so return to the first node. */
 const UPGRADE_ROUND_SIZE = 3;
+/** After this many rounds without a stable connection, a node that accepts has probably restarted. */
+const RESTART_ROUND_COUNT = 3;
 const STALL_SHARE = 0.25;
 const CONTROL_STALL_SHARE = 0.1;
 const MAX_STALL_DOUBLINGS = 3;
@@ -176,7 +178,9 @@ export class Connector {
 
   #createAttempt(destination: Destination, isMove: boolean, listener: AttemptListener): Attempt {
     const timeoutMillis = this.#options.livenessTimeoutMillis ?? 10_000;
-    const socketOptions = { ...destination, isMove, timeoutMillis, roundTrip: this.#roundTrip };
+    const isNodeStarting = !this.#isWelcomed && this.#backoffDoublings >= RESTART_ROUND_COUNT;
+    const roundTrip = this.#roundTrip;
+    const socketOptions = { ...destination, isMove, isNodeStarting, timeoutMillis, roundTrip };
     return new Attempt(socketOptions, this.#tokens, listener);
   }
 

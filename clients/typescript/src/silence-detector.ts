@@ -34,6 +34,8 @@ export class SilenceDetector {
   isTransferring = false;
   /** Another socket would add to an overload, so a suspicion waits as it does in a transfer. */
   isNodeOverloaded = false;
+  /** Until the first frame other than a Pong, a suspicion waits as it does in an overload. */
+  isNodeStarting = false;
   /** Whether the last message had a Pong with id 0, so that a Ping draws no prompt answer. */
   arePingsDeferred = false;
   readonly #timeoutMillis: number;
@@ -79,6 +81,7 @@ export class SilenceDetector {
 
   /** Records a frame other than a Pong. */
   recordProgress(): void {
+    this.isNodeStarting = false;
     this.#stallFactor = 1;
     this.#endSuspicion();
   }
@@ -123,9 +126,12 @@ export class SilenceDetector {
     }
   }
 
+  get #isDelayExpected(): boolean {
+    return this.isTransferring || this.isNodeOverloaded || this.isNodeStarting;
+  }
+
   #isSuspicionDue(): boolean {
-    const isSlow = this.isTransferring || this.isNodeOverloaded;
-    const timeoutShare = isSlow ? 0.5 : this.#listener.isAwaitingAnswer() ? 0 : 0.2;
+    const timeoutShare = this.#isDelayExpected ? 0.5 : this.#listener.isAwaitingAnswer() ? 0 : 0.2;
     return (
       this.#silentTickCount >= this.#suspicionTickCount + this.#jitterTickCount &&
       this.#silentMillis >= timeoutShare * this.#timeoutMillis
@@ -135,7 +141,7 @@ export class SilenceDetector {
   /** Returns whether the node is stalled. */
   #advanceStall(tickMillis: number): boolean {
     const isWaiting =
-      this.#listener.isAwaitingAnswer() && !this.isTransferring && !this.isNodeOverloaded;
+      this.#listener.isAwaitingAnswer() && !this.#isDelayExpected;
     this.#stalledMillis = isWaiting ? this.#stalledMillis + tickMillis : 0;
     const share = (this.#listener.getStallShare?.() ?? Infinity) * this.#stallFactor;
     const minMillis = (MIN_TICKS_PER_STALL + this.#jitterTickCount) * tickMillis;

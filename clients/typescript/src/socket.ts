@@ -20,6 +20,8 @@ export interface SocketOptions {
   readonly attemptNumber: number;
   /** Whether the socket is the standby of a Move. */
   readonly isMove: boolean;
+  /** See `SilenceDetector.isNodeStarting`. */
+  readonly isNodeStarting?: boolean;
   readonly timeoutMillis: number;
   readonly roundTrip: RoundTripEstimate;
 }
@@ -94,6 +96,7 @@ export class FrameSocket {
       onTimeout: () =>
         this.#fail('connection_timeout', `${url.origin} was silent for ${timeoutMillis} ms`),
     });
+    this.#silenceDetector.isNodeStarting = options.isNodeStarting === true;
   }
 
   get isOpen(): boolean {

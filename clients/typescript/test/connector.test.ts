@@ -128,6 +128,23 @@ test('makes few connections while the handshakes of all nodes are queued', async
   );
 });
 
+test('opens no hedge beside a queued handshake after three rounds of refusals', async () => {
+  const sockets: Socket[] = [];
+  const urls = [await startSaturatedNode(sockets), await startSaturatedNode(sockets)];
+  await startClient({ urls, livenessTimeoutMillis: 3_600_000 });
+  const refusalCount = 8;
+  for (let index = 0; index < refusalCount; index++) {
+    await waitUntil(() => sockets.length > index);
+    sockets[index]?.destroy();
+  }
+  await waitUntil(() => sockets.length > refusalCount);
+
+  const deadlineMillis = performance.now() + 8000;
+  await waitUntil(() => performance.now() > deadlineMillis);
+
+  expect(sockets).toHaveLength(refusalCount + 1);
+});
+
 test('sends no frame before a large Hello', async () => {
   const { server } = await startClient({ token: 't'.repeat(8192) });
 

@@ -30,6 +30,10 @@ import org.jspecify.annotations.Nullable;
 final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
   private static final long FIRST_BACKOFF_MILLIS = 25;
   private static final long MAX_BACKOFF_MILLIS = 2000;
+
+  /** After this many rounds without an answer, a node that accepts has probably just restarted. */
+  private static final int RESTART_ROUND_COUNT = 3;
+
   private static final double STALL_SHARE = 0.25;
   private static final double CONTROL_STALL_SHARE = 0.1;
   private static final int MAX_STALL_DOUBLINGS = 3;
@@ -124,6 +128,9 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
       return;
     }
     var socket = new FrameSocket(eventLoop, options, nodeUrl, requestTarget, roundTrip, this);
+    if (backoffDoublings >= RESTART_ROUND_COUNT) {
+      socket.markNodeStarting();
+    }
     if (primary == null) {
       primary = socket;
     } else {

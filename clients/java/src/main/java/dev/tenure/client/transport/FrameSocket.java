@@ -100,6 +100,10 @@ final class FrameSocket implements Link.Handler, SilenceDetector.Handler {
                 eventLoop, socketUri, ClientFrame.SUBPROTOCOL + moveOffer + attemptOffer, this);
   }
 
+  void markNodeStarting() {
+    silenceDetector.markNodeStarting();
+  }
+
   void setListener(Listener listener) {
     this.listener = listener;
   }

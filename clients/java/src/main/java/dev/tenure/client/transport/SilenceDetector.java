@@ -64,6 +64,7 @@ final class SilenceDetector {
   private boolean hasReceivedSinceTick;
   private boolean isTransferring;
   private boolean isNodeOverloaded;
+  private boolean isNodeStarting;
   private boolean arePingsDeferred;
   private long stalledMillis;
   private long stallFactor = 1;
@@ -105,6 +106,7 @@ final class SilenceDetector {
   void recordProgress() {
     endStall();
     stallFactor = 1;
+    isNodeStarting = false;
   }
 
   /** Ends a stall that is the object's and not the node's. The next one takes twice as long. */
@@ -139,6 +141,11 @@ final class SilenceDetector {
   /** A second socket would add to an overload, so a suspicion waits as it does in a transfer. */
   void setNodeOverloaded(boolean overloaded) {
     isNodeOverloaded = overloaded;
+  }
+
+  /** Until the first frame other than a Pong, a suspicion waits as it does in an overload. */
+  void markNodeStarting() {
+    isNodeStarting = true;
   }
 
   /** Sets whether the last frame was a Pong with id 0, so that a Ping draws no prompt answer. */
@@ -180,7 +187,7 @@ final class SilenceDetector {
 
   private void updateSuspicion() {
     boolean wasSuspected = isSuspected();
-    boolean isWaiting = handler.isAwaitingAnswer() && !isTransferring && !isNodeOverloaded;
+    boolean isWaiting = handler.isAwaitingAnswer() && !isDelayExpected();
     stalledMillis = isWaiting ? stalledMillis + tickMillis : 0;
     isSilent |= isSuspicionDue();
     isStalled |=
@@ -194,10 +201,14 @@ final class SilenceDetector {
   private boolean isSuspicionDue() {
     int tickCount = (hasReceived ? TICKS_BEFORE_SUSPICION : TICKS_PER_HANDSHAKE) + jitterTickCount;
     long minMillis =
-        isTransferring || isNodeOverloaded
+        isDelayExpected()
             ? timeoutMillis / 2
             : handler.isAwaitingAnswer() ? 0 : timeoutMillis / 5;
     return silentTickCount >= tickCount && silentMillis >= minMillis;
+  }
+
+  private boolean isDelayExpected() {
+    return isTransferring || isNodeOverloaded || isNodeStarting;
   }
 
   private void probeIdleSocket() {

@@ -61,6 +61,25 @@ final class HedgeBackoffTest {
   }
 
   @Test
+  void waitsForHalfTheTimeoutAtTheFirstNodeThatAcceptsAfterAnOutage() {
+    connectToNode(0);
+    refuseAttempts(10);
+
+    assertThat(countRefusedHedges(Duration.ofMillis(4900))).isZero();
+    assertThat(countRefusedHedges(Duration.ofSeconds(1))).isPositive();
+  }
+
+  @Test
+  void hedgesPromptlyAgainOnceTheRestartedNodeHasAnswered() {
+    connectToNode(0);
+    refuseAttempts(10);
+    runStep();
+    openLinks.getFirst().receiveFrame(new ServerFrame.Welcome(1, Position.START, "owner", ""));
+
+    assertThat(countRefusedHedges(Duration.ofSeconds(2))).isPositive();
+  }
+
+  @Test
   void leavesANodeThatAnswersOnlyPings() {
     connectToNode(0);
     FakeLink stalled = openLinks.getFirst();
@@ -154,15 +173,19 @@ final class HedgeBackoffTest {
             loop.eventLoop(), options, "/objects/board/a", new SessionListener() {}, false);
     driver.start();
     driver.getSession().send(new byte[1], _ -> {});
-    for (int rank = 0; rank < nodeRank; rank++) {
+    refuseAttempts(nodeRank);
+    runStep();
+    openLinks.getFirst().receiveFrame(new ServerFrame.Welcome(1, Position.START, "owner", ""));
+  }
+
+  private void refuseAttempts(int attemptCount) {
+    for (int attempt = 0; attempt < attemptCount; attempt++) {
       runStep();
       openLinks.getFirst().fail();
       while (openLinks.isEmpty()) {
         runStep();
       }
     }
-    runStep();
-    openLinks.getFirst().receiveFrame(new ServerFrame.Welcome(1, Position.START, "owner", ""));
   }
 
   private int countRefusedHedges(Duration duration) {
