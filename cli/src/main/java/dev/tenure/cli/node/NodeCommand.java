@@ -31,6 +31,7 @@ public final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     OptionSources.checkVariables(command, System.getenv());
+    JvmCheck.checkJniAccessors();
     NodeConfig config;
     try {
       config = new NodeConfig(options);

@@ -15,6 +15,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.nio.file.LinkOption;
+import java.nio.file.attribute.PosixFilePermission;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -119,6 +123,37 @@ class SafeDefaultsTest {
     options.setNodeJavaOptions(javaOptions).setToolJavaOptions(javaOptions);
 
     assertNodeAndDoctorFail("not mounted noexec");
+  }
+
+  @Test
+  void refusesFastJniAccessorsUnderZgc() {
+    options.addNodeJavaOptions("-XX:+UseFastJNIAccessors");
+
+    node.start();
+
+    assertThat(node.waitForExit()).isEqualTo(1);
+    assertThat(node.readLog()).contains("-XX:-UseFastJNIAccessors");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"node", "bench", "emulator", "backup"})
+  void startsEveryCommandWithoutFastJniAccessors(String command) {
+    options.setToolJavaOptions("-XX:+PrintFlagsFinal -version");
+
+    assertThat(cluster.runCommand(command).output())
+        .containsPattern("UseFastJNIAccessors += false");
+  }
+
+  /** The harness gives the node a pipe, where a container gives it a writable /dev/null. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void opensStandardInputReadOnly() throws IOException {
+    cluster.startStoppedNodes();
+    Path descriptor = Path.of("/proc", Long.toString(node.getPid()), "fd", "0");
+
+    assertThat(Files.readSymbolicLink(descriptor)).hasToString("/dev/null");
+    assertThat(Files.getPosixFilePermissions(descriptor, LinkOption.NOFOLLOW_LINKS))
+        .doesNotContain(PosixFilePermission.OWNER_WRITE);
   }
 
   private void assertNodeAndDoctorFail(String expectedMessage) {

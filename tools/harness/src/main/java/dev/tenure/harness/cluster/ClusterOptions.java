@@ -14,9 +14,9 @@ public final class ClusterOptions {
   public static final String ACCESS_KEY_ID = "tenure-test";
   public static final String SECRET_ACCESS_KEY = "tenure-test-secret";
 
-  /** A small heap, few threads and only the quick compiler, for a fast start. */
+  /** A small heap, few threads and only the quick compiler. The collector is the launcher's. */
   public static final String SMALL_JAVA_OPTIONS =
-      "-Xmx768m -XX:+UseG1GC -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2";
+      "-Xmx768m -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2";
 
   private Installation installation = Installation.locate();
   private final Path directory;

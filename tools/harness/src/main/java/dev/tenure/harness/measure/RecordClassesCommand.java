@@ -51,7 +51,7 @@ public final class RecordClassesCommand implements Callable<Integer> {
             .setToolJavaOptions(javaOptions)
             // Nodes of this size warm up.
             .setNodeJavaOptions(
-                javaOptions.replace("UseG1GC", "UseZGC") + " -Xmx2g -XX:ActiveProcessorCount=4")
+                javaOptions + " -Xmx2g -XX:ActiveProcessorCount=4")
             .addNodeArguments("--shards", "2");
     try {
       try (LocalCluster cluster = LocalCluster.start(options)) {
