@@ -88,12 +88,14 @@ public final class ObjectScan {
   /** Visits exactly {@code keys}, whether or not they have heads. */
   public void visitKeys(Collection<ObjectKey> keys, String label, Consumer<ObjectKey> visitor) {
     var doneCount = new AtomicLong();
+    // The size of a concurrent queue takes linear time.
+    double keyCount = keys.size();
     try (var progress = new Progress(errorOutput, label)) {
       Workers.runAll(
           keys,
           key -> {
             runChecked(HistoryKeys.getHeadKey(key), () -> visitor.accept(key));
-            progress.countObject(doneCount.incrementAndGet() / (double) keys.size());
+            progress.countObject(doneCount.incrementAndGet() / keyCount);
           });
     }
   }

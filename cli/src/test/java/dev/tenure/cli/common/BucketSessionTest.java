@@ -7,6 +7,17 @@ import dev.tenure.core.port.Bucket;
 import dev.tenure.node.s3.S3Config;
 import dev.tenure.simulation.port.SimulatedProcess;
 import dev.tenure.simulation.port.World;
+import dev.tenure.api.ObjectId;
+import dev.tenure.cli.scan.ObjectScan;
+import dev.tenure.core.model.ObjectKey;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.util.AbstractCollection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.time.Duration;
@@ -59,6 +70,33 @@ class BucketSessionTest {
     readPeriodically(session, "history/other");
 
     assertThat(session.readKey(FAILING_KEY)).isEmpty();
+  }
+
+  @Test
+  void countsTheKeysOfAScanOnce() {
+    var sizeCallCount = new AtomicInteger();
+    List<ObjectKey> keys =
+        IntStream.range(0, 100).mapToObj(i -> ObjectKey.of(new ObjectId("board", "b" + i))).toList();
+    var countingKeys =
+        new AbstractCollection<ObjectKey>() {
+          @Override
+          public Iterator<ObjectKey> iterator() {
+            return keys.iterator();
+          }
+
+          @Override
+          public int size() {
+            sizeCallCount.incrementAndGet();
+            return keys.size();
+          }
+        };
+    var visited = new ConcurrentLinkedQueue<ObjectKey>();
+
+    new ObjectScan(openSession(new SlowBucket(0)), new PrintWriter(Writer.nullWriter()))
+        .visitKeys(countingKeys, "test", visited::add);
+
+    assertThat(visited).containsExactlyInAnyOrderElementsOf(keys);
+    assertThat(sizeCallCount).hasValue(1);
   }
 
   private void readPeriodically(BucketSession session, String key) {
