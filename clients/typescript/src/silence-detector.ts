@@ -140,8 +140,7 @@ export class SilenceDetector {
 
   /** Returns whether the node is stalled. */
   #advanceStall(tickMillis: number): boolean {
-    const isWaiting =
-      this.#listener.isAwaitingAnswer() && !this.#isDelayExpected;
+    const isWaiting = this.#listener.isAwaitingAnswer() && !this.#isDelayExpected;
     this.#stalledMillis = isWaiting ? this.#stalledMillis + tickMillis : 0;
     const share = (this.#listener.getStallShare?.() ?? Infinity) * this.#stallFactor;
     const minMillis = (MIN_TICKS_PER_STALL + this.#jitterTickCount) * tickMillis;

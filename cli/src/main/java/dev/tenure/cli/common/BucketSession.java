@@ -87,9 +87,6 @@ public final class BucketSession implements AutoCloseable {
   private static final long MIN_SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** S3 answers 301 for a bucket in another region. */
-  private static final Set<Integer> REFUSAL_STATUSES = Set.of(301, 400, 401, 403, 404);
-
   private static final Bucket.Failure UNSETTLED_WRITE =
       new Bucket.Failure(409, "conditional writes are rejected, although their keys are unchanged");
 
@@ -626,7 +623,7 @@ public final class BucketSession implements AutoCloseable {
     int failureCount = bucket.getConsecutiveFailureCount();
     // On a slow link, the retry after a timeout can make progress for any time.
     if (failure != null && (failure.status() != 0 || failureCount != previousFailureCount)) {
-      boolean isRefusal = REFUSAL_STATUSES.contains(failure.status());
+      boolean isRefusal = failure.isProbableRefusal();
       if (nowNanos - healthyNanos >= (isRefusal ? REFUSAL_TIMEOUT_NANOS : OUTAGE_TIMEOUT_NANOS)) {
         outage = "requests to %s keep failing: %s".formatted(config.url(), failure.reason());
       }

@@ -3,29 +3,29 @@ package dev.tenure.cli.common;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tenure.api.ObjectId;
+import dev.tenure.cli.scan.ObjectScan;
+import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.node.s3.S3Config;
 import dev.tenure.simulation.port.SimulatedProcess;
 import dev.tenure.simulation.port.World;
-import dev.tenure.api.ObjectId;
-import dev.tenure.cli.scan.ObjectScan;
-import dev.tenure.core.model.ObjectKey;
 import java.io.PrintWriter;
 import java.io.Writer;
-import java.util.AbstractCollection;
-import java.util.Iterator;
-import java.util.List;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.time.Duration;
+import java.util.AbstractCollection;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,7 +76,9 @@ class BucketSessionTest {
   void countsTheKeysOfAScanOnce() {
     var sizeCallCount = new AtomicInteger();
     List<ObjectKey> keys =
-        IntStream.range(0, 100).mapToObj(i -> ObjectKey.of(new ObjectId("board", "b" + i))).toList();
+        IntStream.range(0, 100)
+            .mapToObj(i -> ObjectKey.of(new ObjectId("board", "b" + i)))
+            .toList();
     var countingKeys =
         new AbstractCollection<ObjectKey>() {
           @Override

@@ -100,6 +100,23 @@ public interface Bucket {
       return status == 429 || reason.startsWith("SlowDown");
     }
 
+    /** Whether a policy or a lock forbids the request. A 403 for a skewed clock is not that. */
+    public boolean isAccessDenied() {
+      return status == 403 && reason.startsWith("AccessDenied");
+    }
+
+    /**
+     * Whether the cause is probably the configuration: credentials, permissions, the bucket's name
+     * or region, or an unsupported request. Only a repetition of such an answer is final.
+     */
+    public boolean isProbableRefusal() {
+      return switch (status) {
+        case 0, 200, 408, 409, 429 -> false;
+        case 400 -> !reason.startsWith("RequestTimeout");
+        default -> status < 500 || status == 501;
+      };
+    }
+
     /** Whether the store has answered that the bucket does not exist. */
     public boolean isBucketMissing() {
       return status == 404 && reason.startsWith("NoSuchBucket");

@@ -44,7 +44,8 @@ final class ProbeRetries {
 
   /** Waits before the next attempt, or throws if there should be none. */
   void waitAfter(String operation, Object result) throws CheckException {
-    refusalCount = result instanceof Failure failure && isRefusal(failure) ? refusalCount + 1 : 0;
+    refusalCount =
+        result instanceof Failure failure && failure.isProbableRefusal() ? refusalCount + 1 : 0;
     if (refusalCount >= MAX_REFUSALS) {
       throw new CheckException(Status.FAIL, operation + " is refused: " + describe(result));
     }
@@ -60,15 +61,6 @@ final class ProbeRetries {
       throw new CheckException(Status.UNKNOWN, "interrupted");
     }
     backoffMillis = Math.min(MAX_BACKOFF_MILLIS, 2 * backoffMillis);
-  }
-
-  /** Missing permissions, a missing bucket, a wrong region, or an unsupported request. */
-  private static boolean isRefusal(Failure failure) {
-    return switch (failure.status()) {
-      case 0, 408, 409, 429 -> false;
-      case 400 -> !failure.reason().startsWith("RequestTimeout");
-      default -> failure.status() < 500 || failure.status() == 501;
-    };
   }
 
   private static String describe(Object result) {

@@ -3,10 +3,10 @@ package dev.tenure.node.s3;
 import static dev.tenure.node.s3.S3Documents.findText;
 import static dev.tenure.node.s3.S3Documents.getText;
 
+import dev.tenure.core.port.Bucket.Failure;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 import software.amazon.awssdk.protocols.query.unmarshall.XmlElement;
 
@@ -18,8 +18,8 @@ import software.amazon.awssdk.protocols.query.unmarshall.XmlElement;
  * @param key includes the cluster's prefix
  */
 record KeyVersions(S3Client client, String key, Attempt attempt) {
-  /** The answers for a missing permission, a locked version, and a store without the operation. */
-  private static final Set<Integer> REFUSAL_STATUSES = Set.of(400, 403, 405, 501);
+  /** The codes of a 400 for a locked version, and of stores that do not know the parameters. */
+  private static final List<String> REFUSAL_CODES = List.of("InvalidRequest:", "InvalidArgument:");
 
   /** A write reuses this id while versioning is suspended, so it may become the latest version. */
   static final String NULL_VERSION_ID = "null";
@@ -60,11 +60,20 @@ record KeyVersions(S3Client client, String key, Attempt attempt) {
         }
       }
     } catch (S3Exception e) {
-      if (REFUSAL_STATUSES.contains(e.toFailure().status())) {
+      if (isFinalRefusal(e.toFailure())) {
         return Outcome.KEPT;
       }
       throw e;
     }
+  }
+
+  /** A kept version is not tried again, so any answer that is not listed here is repeated. */
+  private static boolean isFinalRefusal(Failure failure) {
+    return switch (failure.status()) {
+      case 400 -> REFUSAL_CODES.stream().anyMatch(failure.reason()::startsWith);
+      case 405, 501 -> true;
+      default -> failure.isAccessDenied();
+    };
   }
 
   private boolean isVersioningEnabled() {
@@ -73,7 +82,7 @@ record KeyVersions(S3Client client, String key, Attempt attempt) {
           .orElse("")
           .equals("Enabled");
     } catch (S3Exception e) {
-      if (REFUSAL_STATUSES.contains(e.toFailure().status())) {
+      if (isFinalRefusal(e.toFailure())) {
         return false;
       }
       throw e;

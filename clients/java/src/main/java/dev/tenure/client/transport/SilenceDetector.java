@@ -201,9 +201,7 @@ final class SilenceDetector {
   private boolean isSuspicionDue() {
     int tickCount = (hasReceived ? TICKS_BEFORE_SUSPICION : TICKS_PER_HANDSHAKE) + jitterTickCount;
     long minMillis =
-        isDelayExpected()
-            ? timeoutMillis / 2
-            : handler.isAwaitingAnswer() ? 0 : timeoutMillis / 5;
+        isDelayExpected() ? timeoutMillis / 2 : handler.isAwaitingAnswer() ? 0 : timeoutMillis / 5;
     return silentTickCount >= tickCount && silentMillis >= minMillis;
   }
 

@@ -33,8 +33,6 @@ public final class CutHold {
   /** The attempts span about 10 s. */
   private static final int MAX_ATTEMPT_COUNT = 20;
 
-  private static final int ACCESS_DENIED = 403;
-
   /**
    * @param nonce changes the ETag, by which {@link HoldSweeper} sees a renewal
    * @param ageNanos the key had existed for at least this long when this body was sent
@@ -145,7 +143,7 @@ public final class CutHold {
           }
           release(() -> {});
           if (attemptNumber == MAX_ATTEMPT_COUNT
-              || (result instanceof Bucket.Failure failure && failure.status() == ACCESS_DENIED)) {
+              || (result instanceof Bucket.Failure failure && failure.isAccessDenied())) {
             callback.accept(Optional.empty());
           } else {
             store

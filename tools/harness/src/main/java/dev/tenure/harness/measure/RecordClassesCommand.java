@@ -50,8 +50,7 @@ public final class RecordClassesCommand implements Callable<Integer> {
         new ClusterOptions(directory)
             .setToolJavaOptions(javaOptions)
             // Nodes of this size warm up.
-            .setNodeJavaOptions(
-                javaOptions + " -Xmx2g -XX:ActiveProcessorCount=4")
+            .setNodeJavaOptions(javaOptions + " -Xmx2g -XX:ActiveProcessorCount=4")
             .addNodeArguments("--shards", "2");
     try {
       try (LocalCluster cluster = LocalCluster.start(options)) {
