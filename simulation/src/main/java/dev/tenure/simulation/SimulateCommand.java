@@ -2,9 +2,11 @@ package dev.tenure.simulation;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
+import dev.tenure.simulation.fleet.LibraryClient;
 import dev.tenure.simulation.overload.OverloadModel;
 import dev.tenure.simulation.overload.OverloadRun;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -84,8 +86,20 @@ public final class SimulateCommand {
       @Option(names = "--warm-up", defaultValue = "300", description = "Seconds before the fault.")
           int warmUpSeconds,
       @Option(names = "--seconds", defaultValue = "120", description = "Seconds after the fault.")
-          int durationSeconds) {
-    var model = new OverloadModel(nodeCount, boardsPerNode, capacityFactor);
+          int durationSeconds,
+      @Option(
+              names = "--entry",
+              description =
+                  "Runs the Java library through one of ${COMPLETION-CANDIDATES}. Without it,"
+                      + " simpler clients pick nodes at random, except in ZONE_RESTART.")
+          LibraryClient.@Nullable Entry entry,
+      @Option(names = "--sessions", defaultValue = "1", description = "For each client process.")
+          int sessionsPerProcess) {
+    if (entry == null && scenario == OverloadRun.Scenario.ZONE_RESTART) {
+      entry = LibraryClient.Entry.URL_LIST;
+    }
+    var model =
+        new OverloadModel(nodeCount, boardsPerNode, capacityFactor, entry, sessionsPerProcess);
     new OverloadRun(model, seed)
         .run(scenario, Duration.ofSeconds(warmUpSeconds), Duration.ofSeconds(durationSeconds))
         .forEach(phase -> System.out.println(phase.formatReport()));

@@ -19,15 +19,25 @@ final class Board implements DurableObject {
   /** Later strokes replace earlier ones. The first write stays. */
   private static final int STROKE_COUNT = 16;
 
-  private final ObjectContext context;
+  private static final int WRITES_PER_ERASURE = 4;
 
-  private Board(ObjectContext context) {
+  private final ObjectContext context;
+  private final boolean hasViewers;
+
+  private Board(ObjectContext context, boolean hasViewers) {
     this.context = context;
+    this.hasViewers = hasViewers;
   }
 
-  static Application createApplication() {
+  /** If {@code hasViewers}, each socket subscribes to the content, and some writes erase one. */
+  static Application createApplication(boolean hasViewers) {
     return Application.of(
-        new ObjectDefinition(TYPE, 1, Board::new, new AccessRule.Public(), _ -> new byte[0]));
+        new ObjectDefinition(
+            TYPE,
+            1,
+            context -> new Board(context, hasViewers),
+            new AccessRule.Public(),
+            _ -> new byte[0]));
   }
 
   static ObjectId getObjectId(int index) {
@@ -39,12 +49,23 @@ final class Board implements DurableObject {
   }
 
   @Override
+  public void onOpen(Connection connection) {
+    if (hasViewers) {
+      connection.subscribe("first");
+      connection.subscribe("s");
+    }
+  }
+
+  @Override
   public void onMessage(Connection connection, Message message) {
     Storage storage = context.getStorage();
     int writeCount = storage.get(COUNT_KEY).map(Board::decodeCount).orElse(0) + 1;
     byte[] encoded = ByteBuffer.allocate(Integer.BYTES).putInt(writeCount).array();
     storage.put(COUNT_KEY, encoded);
     storage.put(writeCount == 1 ? "first" : "s" + writeCount % STROKE_COUNT, message.payload());
+    if (hasViewers && writeCount % WRITES_PER_ERASURE == 0) {
+      storage.delete("s" + (writeCount - 1) % STROKE_COUNT);
+    }
     message.reply(encoded);
   }
 }

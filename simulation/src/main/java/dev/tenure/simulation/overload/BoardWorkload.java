@@ -3,16 +3,23 @@ package dev.tenure.simulation.overload;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Principal;
 import dev.tenure.client.protocol.CallResult;
+import dev.tenure.client.protocol.ClientSession;
 import dev.tenure.client.protocol.SessionListener;
+import dev.tenure.client.transport.HedgeBudget;
 import dev.tenure.core.session.routing.SessionRequest;
 import dev.tenure.simulation.check.Violation;
 import dev.tenure.simulation.fleet.Fleet;
+import dev.tenure.simulation.fleet.LibraryClient;
 import dev.tenure.simulation.fleet.SimulatedClient;
+import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.World;
+import dev.tenure.wire.ServerFrame;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sockets of the whiteboard benchmark, in an open loop. One write stands for a whole stroke.
@@ -48,7 +55,14 @@ final class BoardWorkload {
   private final List<Write> writes = new ArrayList<>();
   private final List<Participant> participants = new ArrayList<>();
 
-  BoardWorkload(Fleet fleet, long seed) {
+  private final OverloadModel model;
+  private HedgeBudget hedgeBudget = new HedgeBudget();
+  private int wholeStateCount;
+  private int indirectReturnCount;
+  private long countedNanos;
+
+  BoardWorkload(Fleet fleet, OverloadModel model, long seed) {
+    this.model = model;
     this.fleet = fleet;
     this.world = fleet.getWorld();
     this.random = new SplittableRandom(seed).split();
@@ -71,10 +85,44 @@ final class BoardWorkload {
     }
   }
 
-  /** Makes the clients of these boards reconnect only when they would notice a silent node. */
-  void delayReconnects(BitSet boardIndexes) {
+  /** Returns the library's counts since the last call. */
+  PhaseResult.Sockets takeSocketCounts() {
+    int forwardedCount = 0;
+    int attemptCount = 0;
+    var returnSeconds = DoubleStream.builder();
     for (Participant participant : participants) {
-      if (boardIndexes.get(participant.boardIndex)) {
+      LibraryClient library = participant.library;
+      if (library != null) {
+        forwardedCount += participant.isAtOwner(library) ? 0 : 1;
+        attemptCount += library.links.size() - participant.countedLinkCount;
+        participant.countedLinkCount = library.links.size();
+        if (participant.returnedNanos > countedNanos) {
+          returnSeconds.add((participant.returnedNanos - countedNanos) / 1e9);
+        }
+      }
+    }
+    var counts =
+        new PhaseResult.Sockets(
+            participants.size(),
+            forwardedCount,
+            attemptCount,
+            indirectReturnCount,
+            wholeStateCount,
+            new PhaseResult.Latencies(returnSeconds.build().toArray()));
+    wholeStateCount = 0;
+    indirectReturnCount = 0;
+    countedNanos = world.getNowNanos();
+    return counts;
+  }
+
+  /**
+   * Makes the clients of these boards reconnect only when they would notice {@code silentNodes}.
+   */
+  void delayReconnects(BitSet boardIndexes, List<SimulatedNode> silentNodes) {
+    for (Participant participant : participants) {
+      if (participant.library != null) {
+        participant.library.silenceNodes(silentNodes);
+      } else if (boardIndexes.get(participant.boardIndex)) {
         double seconds = IDLE_SILENCE_SECONDS + random.nextDouble(PING_INTERVAL_SECONDS);
         participant.reconnectNanos =
             world.getNowNanos()
@@ -94,7 +142,11 @@ final class BoardWorkload {
   private final class Participant implements SessionListener {
     private final int boardIndex;
     private final BitSet confirmedCounts;
-    private final SimulatedClient client;
+    private final ClientSession session;
+    private final @Nullable LibraryClient library;
+    private int countedLinkCount;
+    private boolean isDisconnected;
+    private long returnedNanos;
     private long reconnectNanos;
     private int pendingCount;
 
@@ -102,7 +154,47 @@ final class BoardWorkload {
       this.boardIndex = boardIndex;
       this.confirmedCounts = confirmedCounts;
       ObjectId objectId = Board.getObjectId(boardIndex);
-      client =
+      if (model.entry() == null) {
+        library = null;
+        session = connectToRandomNodes(objectId);
+      } else {
+        if (participants.size() % model.sessionsPerProcess() == 0) {
+          hedgeBudget = new HedgeBudget();
+        }
+        String name = "user-" + participants.size();
+        library = new LibraryClient(fleet, name, objectId, model.entry(), hedgeBudget, this);
+        session = library.getSession();
+      }
+      participants.add(this);
+    }
+
+    @Override
+    public void onDisconnected(String reason) {
+      isDisconnected = true;
+    }
+
+    @Override
+    public void onFrame(ServerFrame frame) {
+      if (frame instanceof ServerFrame.Welcome && isDisconnected && library != null) {
+        isDisconnected = false;
+        returnedNanos = world.getNowNanos();
+        indirectReturnCount += isAtOwner(library) ? 0 : 1;
+      } else if (frame instanceof ServerFrame.State state
+          && state.first()
+          && state.prefix().equals("first")) {
+        wholeStateCount++;
+      }
+    }
+
+    private boolean isAtOwner(LibraryClient client) {
+      ObjectId objectId = Board.getObjectId(boardIndex);
+      return !client.listOpenLinks().isEmpty()
+          && client.getNode().isRunning()
+          && client.getNode().getCore().getShard(objectId).getRouter().isResident(objectId);
+    }
+
+    private ClientSession connectToRandomNodes(ObjectId objectId) {
+      var client =
           new SimulatedClient(
               fleet,
               objectId,
@@ -111,7 +203,7 @@ final class BoardWorkload {
       client.enableMoves();
       client.enableBackoff(MAX_BACKOFF_MILLIS);
       client.setConnectCondition(() -> world.getNowNanos() >= reconnectNanos);
-      participants.add(this);
+      return client.getSession();
     }
 
     void scheduleStroke() {
@@ -130,7 +222,7 @@ final class BoardWorkload {
       writes.add(write);
       pendingCount++;
       reconnectNanos = Math.min(reconnectNanos, write.sentNanos + WRITE_SILENCE_NANOS);
-      client.getSession().send(payload, result -> checkResult(write, result));
+      session.send(payload, result -> checkResult(write, result));
     }
 
     /** A count that is confirmed twice shows a lost write. */

@@ -8,9 +8,11 @@ import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.session.routing.RoutingConfig;
 import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.simulation.fleet.LibraryClient;
 import dev.tenure.simulation.fleet.SimulationConfigs;
 import dev.tenure.simulation.port.BucketCapacity;
 import dev.tenure.simulation.port.World;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A scaled-down fleet of whiteboards. At full size, 40,000 boards share a bucket that carries
@@ -21,8 +23,16 @@ import dev.tenure.simulation.port.World;
  * configuration shrink by that factor, and the bucket charges and reports the unscaled sizes.
  *
  * @param capacityFactor multiplies each limit of the bucket
+ * @param entry how the Java library reaches the nodes; null for cheaper clients, which subscribe to
+ *     nothing and pick a ready node at random
+ * @param sessionsPerProcess how many of the library's sessions learn of each other's failovers
  */
-public record OverloadModel(int nodeCount, int boardsPerNode, double capacityFactor) {
+public record OverloadModel(
+    int nodeCount,
+    int boardsPerNode,
+    double capacityFactor,
+    LibraryClient.@Nullable Entry entry,
+    int sessionsPerProcess) {
   static final int BYTE_SCALE = 32;
 
   /** The part of a head or a segment that is not user data, and so is not scaled. */
@@ -30,6 +40,10 @@ public record OverloadModel(int nodeCount, int boardsPerNode, double capacityFac
 
   /** A larger probe has the size of a request with user data. */
   private static final int MIN_PROBE_BYTES = 16 << 10;
+
+  public OverloadModel(int nodeCount, int boardsPerNode, double capacityFactor) {
+    this(nodeCount, boardsPerNode, capacityFactor, null, 1);
+  }
 
   public int getBoardCount() {
     return nodeCount * boardsPerNode;

@@ -4,6 +4,7 @@ import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.simulation.check.Violation;
 import dev.tenure.simulation.fleet.Fleet;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.overload.BoardWorkload.Write;
@@ -20,6 +21,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Runs one fault in an {@link OverloadModel}. Work takes no CPU time, and links have no limit. */
@@ -33,6 +36,10 @@ public final class OverloadRun {
     SILENT_ZONE,
     /** One node is lost with its disk. */
     NODE,
+    /** One node's process is killed, which peers and clients notice at once. */
+    CRASH,
+    /** A third of the nodes stops cleanly, and starts again when the last of them has exited. */
+    ZONE_RESTART,
     /** The bucket is down for 60 s, and one node is lost with its disk after 30 s of that. */
     OUTAGE,
     /** The bucket is down for 60 s. */
@@ -46,6 +53,7 @@ public final class OverloadRun {
   private static final Duration OPENING_DURATION = Duration.ofSeconds(20);
   private static final Duration STEADY_DURATION = Duration.ofSeconds(30);
   private static final Duration OUTAGE_DURATION = Duration.ofSeconds(60);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration INTERVAL = Duration.ofSeconds(5);
 
   private final OverloadModel model;
@@ -53,6 +61,7 @@ public final class OverloadRun {
   private final Fleet fleet;
   private final BoardWorkload workload;
   private final BitSet affectedBoards = new BitSet();
+  private final List<Double> exitSeconds = new ArrayList<>();
   private final List<PhaseResult> results = new ArrayList<>();
 
   public OverloadRun(OverloadModel model, long seed) {
@@ -61,8 +70,13 @@ public final class OverloadRun {
     var bucket = new BucketStore(world);
     bucket.getUsage().setWeigher(OverloadModel::weighBody);
     bucket.setByteScale(OverloadModel.BYTE_SCALE);
-    fleet = new Fleet(world, bucket, model.createConfig(), _ -> Board.createApplication());
-    workload = new BoardWorkload(fleet, seed);
+    fleet =
+        new Fleet(
+            world,
+            bucket,
+            model.createConfig(),
+            _ -> Board.createApplication(model.entry() != null));
+    workload = new BoardWorkload(fleet, model, seed);
   }
 
   /** Returns the result of each phase. The last one is the {@code duration} of the recovery. */
@@ -72,18 +86,22 @@ public final class OverloadRun {
       runSteadyState(warmUp);
     }
     SimulatedNode first = fleet.getNodes().getFirst();
+    List<SimulatedNode> zone =
+        fleet.getNodes().stream().filter(node -> node.getZone().equals(first.getZone())).toList();
     switch (scenario) {
       case RESTART -> {
         cutPower(_ -> true);
         fleet.getNodes().forEach(node -> world.schedule(world.drawNanos(2000, 4000), node::start));
       }
       case ZONE, SILENT_ZONE -> {
-        cutPower(node -> node.getZone().equals(first.getZone()));
+        cutPower(zone::contains);
         if (scenario == Scenario.SILENT_ZONE) {
-          workload.delayReconnects(affectedBoards);
+          workload.delayReconnects(affectedBoards, zone);
         }
       }
       case NODE -> cutPower(first::equals);
+      case CRASH -> stopNodes(first::equals, SimulatedNode::kill);
+      case ZONE_RESTART -> restartCleanly(zone);
       case OUTAGE, BACKLOG -> {
         setOutage(Outage.ERROR);
         if (scenario == Scenario.OUTAGE) {
@@ -131,11 +149,31 @@ public final class OverloadRun {
     fleet.getNodes().forEach(node -> node.getBucketFaults().outage = outage);
   }
 
+  private void restartCleanly(List<SimulatedNode> nodes) {
+    long startNanos = world.getNowNanos();
+    Runnable recordExit = () -> exitSeconds.add((world.getNowNanos() - startNanos) / 1e9);
+    stopNodes(nodes::contains, node -> node.shutDown(recordExit));
+    measurePhase(
+        "drain",
+        () -> {
+          if (world.getNowNanos() - startNanos > DRAIN_TIMEOUT.toNanos()) {
+            throw new Violation("progress", "a node has not exited after %s", DRAIN_TIMEOUT);
+          }
+          return exitSeconds.size() == nodes.size();
+        });
+    exitSeconds.clear();
+    nodes.forEach(SimulatedNode::start);
+  }
+
   private void cutPower(Predicate<SimulatedNode> filter) {
+    stopNodes(filter, SimulatedNode::losePower);
+  }
+
+  private void stopNodes(Predicate<SimulatedNode> filter, Consumer<SimulatedNode> stop) {
     var lostOwners = new HashSet<IncarnationId>();
     for (SimulatedNode node : fleet.getNodes().stream().filter(filter).toList()) {
       lostOwners.add(node.getLogStatus().incarnation());
-      node.losePower();
+      stop.accept(node);
     }
     for (int index = 0; index < model.getBoardCount(); index++) {
       ObjectKey key = ObjectKey.of(Board.getObjectId(index));
@@ -145,13 +183,19 @@ public final class OverloadRun {
   }
 
   private void measurePhase(String name, Duration duration) {
+    long endNanos = world.getNowNanos() + duration.toNanos();
+    measurePhase(name, () -> world.getNowNanos() >= endNanos);
+  }
+
+  private void measurePhase(String name, BooleanSupplier isComplete) {
     long startNanos = world.getNowNanos();
+    workload.takeSocketCounts();
     Map<String, Long> initialCounts = countEvents();
     fleet.getBucket().getUsage().takeCounts();
     var usage = new TreeMap<String, Count>();
     var intervalUsages = new ArrayList<Count>();
     var backlogs = new ArrayList<Long>();
-    while (world.getNowNanos() - startNanos < duration.toNanos()) {
+    while (!isComplete.getAsBoolean()) {
       fleet.runFor(INTERVAL);
       Map<String, Count> counts = fleet.getBucket().getUsage().takeCounts();
       counts.forEach((kind, count) -> usage.merge(kind, count, Count::add));
@@ -192,7 +236,21 @@ public final class OverloadRun {
                 .count(),
             intervals,
             usage,
-            eventCounts));
+            eventCounts,
+            workload.takeSocketCounts(),
+            new Latencies(exitSeconds.stream().mapToDouble(Double::doubleValue).toArray()),
+            computeRequestsPerMove(intervalUsages, eventCounts)));
+  }
+
+  private double computeRequestsPerMove(List<Count> intervalUsages, Map<String, Long> eventCounts) {
+    long moveCount = eventCounts.getOrDefault("object_handed_over", 0L);
+    if (moveCount == 0 || results.isEmpty()) {
+      return 0;
+    }
+    PhaseResult steady = results.getFirst();
+    double steadyCount = (double) steady.sumUsage("").requestCount() / steady.intervals().size();
+    return intervalUsages.stream().mapToDouble(each -> each.requestCount() - steadyCount).sum()
+        / moveCount;
   }
 
   private Latencies collectLatencies(List<Write> writes, Predicate<Write> filter, long startNanos) {

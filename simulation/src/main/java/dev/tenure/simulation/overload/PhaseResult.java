@@ -14,6 +14,8 @@ import java.util.Map;
  * @param firstWrites the first of these for each board
  * @param usage the bucket requests by method and prefix
  * @param eventCounts the events of the nodes, and their frames by service
+ * @param exits the time to the exit of each node that was stopped cleanly
+ * @param requestsPerMove the bucket requests beyond the steady state's, for each moved board
  */
 public record PhaseResult(
     String name,
@@ -23,7 +25,26 @@ public record PhaseResult(
     long unconfirmedCount,
     List<Interval> intervals,
     Map<String, Count> usage,
-    Map<String, Long> eventCounts) {
+    Map<String, Long> eventCounts,
+    Sockets sockets,
+    Latencies exits,
+    double requestsPerMove) {
+
+  /**
+   * The sockets of the client library.
+   *
+   * @param forwardedCount those that are not at their board's owner at the end
+   * @param attemptCount the connection attempts, with hedges and moves
+   * @param indirectReturnCount the reconnects that ended at another node than the owner
+   * @param returns the time from the phase's start to each reconnect's Welcome
+   */
+  public record Sockets(
+      int count,
+      int forwardedCount,
+      int attemptCount,
+      int indirectReturnCount,
+      int wholeStateCount,
+      Latencies returns) {}
 
   /** A sample of latencies in seconds. */
   public static final class Latencies {
@@ -31,6 +52,21 @@ public record PhaseResult(
 
     Latencies(double[] seconds) {
       sortedSeconds = Arrays.stream(seconds).sorted().toArray();
+    }
+
+    public int getCount() {
+      return sortedSeconds.length;
+    }
+
+    private String formatQuantiles() {
+      return String.format(
+          Locale.ROOT,
+          "%d, p50 %.3f p90 %.3f p99 %.3f max %.3f s",
+          getCount(),
+          getSeconds(0.5),
+          getSeconds(0.9),
+          getSeconds(0.99),
+          getSeconds(1));
     }
 
     /** Returns 0 for an empty sample. {@code quantile} is from 0 to 1. */
@@ -80,6 +116,25 @@ public record PhaseResult(
         getEventCount("lease_revoked"),
         sumUsage("").requestCount(),
         sumUsage("").byteCount() / 1e6);
+    appendLine(report, "  affected boards' writes %s", affectedWrites.formatQuantiles());
+    appendLine(report, "  other boards' writes %s", otherWrites.formatQuantiles());
+    appendLine(
+        report,
+        "  moves %d; requests a move %.1f; exits %s",
+        getEventCount("object_handed_over"),
+        requestsPerMove,
+        exits.formatQuantiles());
+    if (sockets.attemptCount() > 0) {
+      appendLine(
+          report,
+          "  sockets %d; forwarded %d; attempts %d; whole states %d; indirect returns %d of %s",
+          sockets.count(),
+          sockets.forwardedCount(),
+          sockets.attemptCount(),
+          sockets.wholeStateCount(),
+          sockets.indirectReturnCount(),
+          sockets.returns().formatQuantiles());
+    }
     appendLine(report, "  until s    p99 s  requests        MB  backlog MB");
     for (Interval interval : intervals) {
       appendLine(

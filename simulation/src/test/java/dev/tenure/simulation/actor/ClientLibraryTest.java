@@ -14,6 +14,7 @@ import dev.tenure.client.protocol.Mirror;
 import dev.tenure.client.protocol.SessionListener;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
+import dev.tenure.simulation.fleet.LibraryClient;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.World;
 import dev.tenure.wire.HostError;
@@ -128,7 +129,9 @@ class ClientLibraryTest {
     int writeCount;
 
     User(String name) {
-      client = new LibraryClient(fleet.fleet, name, this);
+      client =
+          new LibraryClient(
+              fleet.fleet, name, ObjectFleet.FIRST, LibraryClient.Entry.URL_LIST, this);
     }
 
     void appendToLog() {

@@ -8,6 +8,7 @@ import dev.tenure.client.protocol.CallResult;
 import dev.tenure.client.protocol.SessionListener;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
+import dev.tenure.simulation.fleet.LibraryClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

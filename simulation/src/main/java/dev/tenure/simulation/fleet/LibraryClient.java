@@ -1,6 +1,6 @@
-package dev.tenure.simulation.actor;
+package dev.tenure.simulation.fleet;
 
-import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
+import static java.util.Objects.requireNonNull;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Principal;
@@ -16,9 +16,6 @@ import dev.tenure.client.transport.TransportOptions;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.session.endpoint.PlainMessage;
 import dev.tenure.core.session.routing.SessionRequest;
-import dev.tenure.simulation.fleet.Fleet;
-import dev.tenure.simulation.fleet.SimulatedNode;
-import dev.tenure.simulation.fleet.SimulatedSocket;
 import dev.tenure.simulation.port.World;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ClientFrameCodec;
@@ -34,47 +31,57 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The Java library, with its silence detection, hedges and backoff, in virtual time. Each socket's
  * query is its index in {@link #links}, so that an object can tell the sockets apart. A move keeps
  * the query.
  */
-final class LibraryClient implements ClientEnvironment {
+public final class LibraryClient implements ClientEnvironment {
   /** How long a node keeps a socket from which it receives nothing. */
   private static final Duration NODE_TIMEOUT = Duration.ofMinutes(2);
 
   /** How the client reaches the nodes. A balancer skips those that are not ready. */
-  enum Entry {
+  public enum Entry {
     URL_LIST,
     HASHING_BALANCER,
     RANDOM_BALANCER,
     FIRST_NODE
   }
 
-  final String name;
-  Entry entry;
-  final List<FaultyLink> links = new ArrayList<>();
+  public final String name;
+  public Entry entry;
+  public final List<FaultyLink> links = new ArrayList<>();
 
   private final Fleet fleet;
   private final World world;
   private final ObjectId objectId;
   private final SessionDriver driver;
+  private Collection<SimulatedNode> silentNodes = List.of();
   private long onlineAtNanos;
   private long clockOffsetMillis;
   private int clientIdCount;
 
-  LibraryClient(Fleet fleet, String name, SessionListener listener) {
-    this(fleet, name, FIRST, Entry.URL_LIST, listener);
+  public LibraryClient(
+      Fleet fleet, String name, ObjectId objectId, Entry entry, SessionListener listener) {
+    this(fleet, name, objectId, entry, new HedgeBudget(), listener);
   }
 
-  LibraryClient(
-      Fleet fleet, String name, ObjectId objectId, Entry entry, SessionListener listener) {
+  /** The clients of one process share {@code hedgeBudget}. */
+  public LibraryClient(
+      Fleet fleet,
+      String name,
+      ObjectId objectId,
+      Entry entry,
+      HedgeBudget hedgeBudget,
+      SessionListener listener) {
     this.objectId = objectId;
     this.entry = entry;
     this.fleet = fleet;
@@ -88,7 +95,7 @@ final class LibraryClient implements ClientEnvironment {
             (_, uri, offers, handler) -> openLink(selectNode(uri, offers), handler),
             false,
             NodeOrder.HASHED,
-            new HedgeBudget(),
+            hedgeBudget,
             this);
     driver =
         new SessionDriver(
@@ -96,28 +103,33 @@ final class LibraryClient implements ClientEnvironment {
     driver.start();
   }
 
-  ClientSession getSession() {
+  public ClientSession getSession() {
     return driver.getSession();
   }
 
   /** Returns the node of the oldest open socket. */
-  SimulatedNode getNode() {
+  public SimulatedNode getNode() {
     return listOpenLinks().getFirst().node;
   }
 
-  List<FaultyLink> listOpenLinks() {
+  public List<FaultyLink> listOpenLinks() {
     return links.stream().filter(link -> !link.isClosed).toList();
   }
 
   /** Cuts the client off. Its wall clock advances by {@code suspension} more than the fleet's. */
-  void goOffline(long durationNanos, Duration suspension) {
+  public void goOffline(long durationNanos, Duration suspension) {
     onlineAtNanos = world.getNowNanos() + durationNanos;
     world.schedule(durationNanos, () -> clockOffsetMillis += suspension.toMillis());
     listOpenLinks().forEach(FaultyLink::makeHalfOpen);
   }
 
+  /** Loses all later traffic between this client and {@code nodes}, without a close. */
+  public void silenceNodes(Collection<SimulatedNode> nodes) {
+    silentNodes = nodes;
+  }
+
   /** Fails the handshakes of new sockets for {@code duration}. Open sockets keep working. */
-  void failHandshakes(Duration duration) {
+  public void failHandshakes(Duration duration) {
     onlineAtNanos = world.getNowNanos() + duration.toNanos();
   }
 
@@ -195,15 +207,15 @@ final class LibraryClient implements ClientEnvironment {
   }
 
   /** A socket that can stall, or lose everything without either end being told. */
-  final class FaultyLink implements Link, SimulatedSocket.Listener {
+  public final class FaultyLink implements Link, SimulatedSocket.Listener {
     /** Whether this is a hedge that the client has not activated. */
-    boolean isStandby;
+    public boolean isStandby;
 
     private final Handler handler;
     private final SimulatedNode node;
     private int index;
     private final ArrayDeque<Runnable> stalledEvents = new ArrayDeque<>();
-    private SimulatedSocket socket;
+    private @Nullable SimulatedSocket socket;
     private boolean isStalled;
     private boolean isHalfOpen;
     private boolean isClosed;
@@ -214,7 +226,7 @@ final class LibraryClient implements ClientEnvironment {
       this.index = index;
     }
 
-    void stall(long durationNanos) {
+    public void stall(long durationNanos) {
       isStalled = true;
       world.schedule(
           durationNanos,
@@ -226,7 +238,7 @@ final class LibraryClient implements ClientEnvironment {
           });
     }
 
-    void makeHalfOpen() {
+    public void makeHalfOpen() {
       if (!isHalfOpen && socket != null) {
         world.schedule(NODE_TIMEOUT.toNanos(), socket::closeFromClient);
       }
@@ -234,7 +246,7 @@ final class LibraryClient implements ClientEnvironment {
     }
 
     /** Tells the client that the socket is gone, but not the node. */
-    void resetAtClient() {
+    public void resetAtClient() {
       makeHalfOpen();
       handler.onLost("reset", NO_STATUS);
     }
@@ -252,10 +264,11 @@ final class LibraryClient implements ClientEnvironment {
           isStandby = listOpenLinks().size() > 1;
           index = hello.moveTicket() == 0 ? index : listOpenLinks().getFirst().index;
           var request = new SessionRequest(objectId, Principal.named(name), "", "" + index, hello);
-          transmit(() -> socket.open(request));
+          transmit(() -> requireNonNull(socket).open(request));
         } else {
           isStandby &= !(frame instanceof ClientFrame.Activate);
-          transmit(() -> socket.sendFromClient(session -> session.handleFrame(frame)));
+          transmit(
+              () -> requireNonNull(socket).sendFromClient(session -> session.handleFrame(frame)));
         }
       }
     }
@@ -285,7 +298,7 @@ final class LibraryClient implements ClientEnvironment {
     }
 
     private void finishHandshake() {
-      if (world.getNowNanos() < onlineAtNanos || !fleet.getReadyNodes().contains(node)) {
+      if (world.getNowNanos() < onlineAtNanos || !node.isReady()) {
         handleClosed();
       } else if (!isClosed) {
         socket = new SimulatedSocket(world, node, objectId, this);
@@ -304,7 +317,7 @@ final class LibraryClient implements ClientEnvironment {
     }
 
     private void transmit(Runnable event) {
-      if (isHalfOpen) {
+      if (isHalfOpen || silentNodes.contains(node)) {
         return;
       }
       if (isStalled || !stalledEvents.isEmpty()) {
