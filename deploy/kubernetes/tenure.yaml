@@ -67,6 +67,8 @@ spec:
             # The brackets suit both IPv4 and IPv6.
             - { name: TENURE_ADVERTISE, value: '[$(POD_IP)]:7011' }
             - { name: TENURE_ADMIN_LISTEN, value: '0.0.0.0:7012' }
+            # Behind haproxy.yaml or an ingress, so that applications see their clients' addresses:
+            # - { name: TENURE_TRUSTED_PROXY, value: THE_CIDR_RANGE_OF_THE_PROXY_PODS }
             - name: TENURE_METRICS_TOKEN
               valueFrom: { secretKeyRef: { name: tenure-metrics, key: token, optional: true } }
           ports:

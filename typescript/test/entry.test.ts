@@ -1,9 +1,13 @@
-/** The entry on real nodes: its locale, and its work across a deploy and a stop. */
+/** The entry on real nodes: its locale, its clients' addresses, and its work across a deploy and a stop. */
+import { once } from 'node:events';
 import { mkdtempSync, rmSync, writeFileSync } from 'node:fs';
+import { get, type IncomingMessage } from 'node:http';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
+import { text } from 'node:stream/consumers';
 import { afterAll, beforeAll, expect, test, vi } from 'vitest';
 import { DevCluster } from '../../tools/e2e/src/test/typescript/dev-cluster.js';
+import { BALANCERS, startBalancer } from '../../tools/e2e/src/test/typescript/load-balancer.js';
 
 /** Longer than the 10 s for which any replaced worker goes on. */
 const DEPLOY_WORK_MILLIS = 16_000;
@@ -37,6 +41,8 @@ function writeProject(version: number): void {
           return Response.json(await counter.add(0));
         } else if (route === 'date') {
           return new Response(new Date('2027-01-09T23:30Z').toLocaleDateString());
+        } else if (route === 'client') {
+          return new Response(request.headers.get('cf-connecting-ip') + ' ' + request.url.split(':')[0]);
         } else if (route === 'later') {
           ctx.waitUntil(scheduler.wait(Number(delayMillis)).then(() => counter.add(1)));
         }
@@ -64,6 +70,34 @@ test("dates do not depend on the machine's time zone or language", async () => {
   expect(await readText('/date')).toBe('1/9/2027');
 });
 
+async function describeClient(url: string): Promise<string> {
+  const headers = {
+    'cf-connecting-ip': '192.0.2.1',
+    'x-forwarded-for': '192.0.2.2',
+    'x-forwarded-proto': 'https',
+  };
+  const request = get(`${url}/client`, { headers, localAddress: '127.0.0.9' });
+  const [response] = (await once(request, 'response')) as [IncomingMessage];
+  return text(response);
+}
+
+test('only a trusted proxy can name the address and the scheme of a client', async () => {
+  const url = cluster.urls[0] ?? '';
+  const headers = { 'x-forwarded-for': '192.0.2.2', 'x-forwarded-proto': 'https' };
+
+  expect(await (await fetch(`${url}/client`, { headers })).text()).toBe('192.0.2.2 https');
+  expect(await describeClient(url)).toBe('127.0.0.9 http');
+});
+
+test.for(BALANCERS)(
+  "$program passes the client's address and scheme",
+  async (balancer, context) => {
+    const { url } = await startBalancer(context, balancer, cluster.directory, cluster.urls);
+
+    expect(await describeClient(url)).toBe('127.0.0.9 http');
+  },
+);
+
 test('waitUntil work outlasts a deploy', async () => {
   expect(await readText(`/later/deploy/${DEPLOY_WORK_MILLIS}`)).toBe('version 1');
 
@@ -76,7 +110,7 @@ test('waitUntil work outlasts a deploy', async () => {
 test('a stopping node completes the waitUntil work of every request that it has answered', async () => {
   const isAnswered = () =>
     readText('/later/stop/1500', 2).then(
-      (text) => text.startsWith('version'),
+      (body) => body.startsWith('version'),
       () => false,
     );
   let answerCount = Number(await isAnswered());

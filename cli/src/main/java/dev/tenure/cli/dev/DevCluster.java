@@ -86,6 +86,7 @@ final class DevCluster {
     addOption(
         command, "--allow-origin", nodeUrls + "," + nodeUrls.replace("127.0.0.1", "localhost"));
     addOption(command, "--setting", "tenure.node-urls=" + nodeUrls);
+    addOption(command, "--trusted-proxy", "127.0.0.1");
     command.add("--allow-anonymous");
     // The bucket is in the same directory, so a power loss leaves no cluster with missing writes.
     if (DataDirectory.isInMemory(layout.directory())) {

@@ -16,6 +16,7 @@ import dev.tenure.node.common.Urls;
 import dev.tenure.node.disk.SyncMode;
 import dev.tenure.node.gateway.GatewayConfig;
 import dev.tenure.node.gateway.OriginPolicy;
+import dev.tenure.node.gateway.TrustedProxies;
 import dev.tenure.node.heap.ProcessMemory;
 import dev.tenure.node.s3.S3Config;
 import dev.tenure.node.script.WorkerConfig;
@@ -125,6 +126,13 @@ public final class NodeConfig {
           "--allow-origin",
           origin,
           "SCHEME://HOST[:PORT] without a path, or *");
+    }
+    for (String network : Objects.requireNonNullElse(options.trustedProxies, List.<String>of())) {
+      require(
+          TrustedProxies.isValidNetwork(network),
+          "--trusted-proxy",
+          network,
+          "an IP address or a CIDR range, such as 10.0.0.0/24");
     }
   }
 
@@ -277,6 +285,7 @@ public final class NodeConfig {
         options.listen.resolve(),
         Objects.requireNonNullElse(options.gatewayThreadCount, defaultThreadCount),
         getAllowedOrigins(),
+        new TrustedProxies(Objects.requireNonNullElse(options.trustedProxies, List.of())),
         options.allowsAnonymous,
         options.tlsCertificate == null || options.tlsKey == null
             ? null

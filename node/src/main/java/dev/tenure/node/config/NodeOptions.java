@@ -153,6 +153,15 @@ public final class NodeOptions {
       description = "A browser origin, besides the node's own, that may use objects.")
   @Nullable List<String> allowedOrigins;
 
+  // Empty by default, because any peer that is listed can claim any client's address.
+  @Option(
+      names = "--trusted-proxy",
+      split = ",",
+      paramLabel = "NETWORK",
+      description =
+          "The IP address or CIDR range of a proxy whose X-Forwarded-For and X-Forwarded-Proto count.")
+  @Nullable List<String> trustedProxies;
+
   @Option(
       names = "--setting",
       split = OptionSources.ENTRY_SEPARATOR,

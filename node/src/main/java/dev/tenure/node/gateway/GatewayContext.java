@@ -13,6 +13,8 @@ import dev.tenure.node.loop.NodeLoops;
 import dev.tenure.node.script.ScriptApplication;
 import dev.tenure.node.tracing.NodeTracer;
 import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpRequest;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -82,6 +84,14 @@ final class GatewayContext {
 
   Optional<StaticPage> findPage(String path) {
     return (script == null ? jar : script.getArchive()).findPage(path);
+  }
+
+  TrustedProxies.Client identifyClient(Channel channel, HttpRequest request) {
+    return channel.remoteAddress() instanceof InetSocketAddress peer
+        ? config
+            .trustedProxies()
+            .identifyClient(peer.getAddress(), config.tls() != null, request.headers())
+        : new TrustedProxies.Client("", config.tls() != null);
   }
 
   /** Returns the shard for the WebSocket on {@code channel}. */

@@ -158,7 +158,8 @@ final class HttpExchange {
   }
 
   private ScriptRequest createScriptRequest(String path, String query) {
-    return ScriptMessages.createRequest(connection.channel, request, path, query, body.bytes());
+    return ScriptMessages.createRequest(
+        context.identifyClient(connection.channel, request), request, path, query, body.bytes());
   }
 
   private void sendScriptResponse(
@@ -188,6 +189,11 @@ final class HttpExchange {
       sendReply(OriginPolicy.createPreflightReply(request.headers()));
       return;
     }
+    request
+        .headers()
+        .set(
+            ObjectRequest.CLIENT_ADDRESS,
+            context.identifyClient(connection.channel, request).address());
     ObjectRequest objectRequest = ObjectRequest.parse(request, target, context.shards.size());
     if (WebSocketUpgrade.isRequested(request)) {
       serveSocket(objectRequest);

@@ -37,6 +37,9 @@ record ObjectRequest(
     List<Map.Entry<String, String>> headers,
     @Nullable String idempotencyKey,
     @Nullable Position lastPosition) {
+  /** The node sets it, in place of any that the client has sent. */
+  static final AsciiString CLIENT_ADDRESS = AsciiString.cached("tenure-client-address");
+
   private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
   private static final AsciiString LAST_POSITION = AsciiString.cached("tenure-last-position");
 

@@ -4,11 +4,8 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.node.script.ScriptRequest;
 import dev.tenure.node.script.ScriptResponse;
 import dev.tenure.wire.HostError;
-import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.ssl.SslHandler;
-import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 
@@ -19,17 +16,13 @@ final class ScriptMessages {
   private ScriptMessages() {}
 
   static ScriptRequest createRequest(
-      Channel channel, HttpRequest request, String path, String query, byte[] body) {
+      TrustedProxies.Client client, HttpRequest request, String path, String query, byte[] body) {
     List<Map.Entry<String, String>> headers = ObjectRequest.listHeaders(request);
     headers.removeIf(header -> header.getKey().equals(CLIENT_ADDRESS_HEADER));
-    if (channel.remoteAddress() instanceof InetSocketAddress address) {
-      headers.add(Map.entry(CLIENT_ADDRESS_HEADER, address.getAddress().getHostAddress()));
-    }
+    headers.add(Map.entry(CLIENT_ADDRESS_HEADER, client.address()));
     return new ScriptRequest(
         request.method().name(),
-        ScriptRequest.formatOrigin(
-            channel.pipeline().get(SslHandler.class) != null,
-            request.headers().get(HttpHeaderNames.HOST)),
+        ScriptRequest.formatOrigin(client.isTls(), request.headers().get(HttpHeaderNames.HOST)),
         ScriptRequest.formatTarget(path, query),
         headers,
         body);

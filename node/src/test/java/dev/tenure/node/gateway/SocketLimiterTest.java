@@ -31,6 +31,7 @@ class SocketLimiterTest {
             new InetSocketAddress(0),
             1,
             List.of(),
+            TrustedProxies.NONE,
             false,
             hasTls ? new GatewayConfig.Tls(Path.of("certificate"), Path.of("key")) : null,
             100_000,
