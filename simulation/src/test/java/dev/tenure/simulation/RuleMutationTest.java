@@ -333,7 +333,7 @@ class RuleMutationTest {
             "doesNotInheritBesideAReleaseThatLandsLate",
             "Expecting empty",
             new Patch(
-                "object.activation.Activation",
+                "object.activation.Inheritances",
                 "callback.accept(page.isLast());",
                 "callback.accept(true);")),
         new Mutation(

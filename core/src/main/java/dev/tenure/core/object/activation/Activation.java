@@ -1,14 +1,17 @@
 package dev.tenure.core.object.activation;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
-import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.InvariantViolationException;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
 import dev.tenure.core.model.Succession.HeirLog;
+import dev.tenure.core.object.activation.ActivationPlanner.Plan;
 import dev.tenure.core.object.claim.ClaimedObject;
 import dev.tenure.core.object.claim.HeadReplacer;
 import dev.tenure.core.object.claim.HostContext;
@@ -23,6 +26,7 @@ import dev.tenure.core.object.directory.ObjectDirectory.Remote;
 import dev.tenure.core.object.directory.RivalCreators;
 import dev.tenure.core.object.directory.TailResolver;
 import dev.tenure.core.object.residency.LoadMemory;
+import dev.tenure.core.object.residency.StateDraft;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.storage.history.BatchRecord;
 import dev.tenure.core.storage.history.Head;
@@ -38,7 +42,6 @@ import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -50,11 +53,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One attempt to find an object's owner or to become it (R12).
- *
- * <p>The sequential bucket requests are the head's GET, the claim's CAS and the witness's CAS. The
- * state loads beside the last two, and in a failover already while the old owner's log is being
- * recovered.
+ * One attempt to find an object's owner or to become it (R12). It reads the head, and carries out
+ * the {@link Plan} for it. The sequential bucket requests are the head's GET, the claim's CAS and
+ * the witness's CAS. The state loads beside the last two.
  *
  * <p>Invariant: an incarnation has one activation per object at a time, and none while it holds the
  * object. A claim that succeeds ends in a resident object or in a release, unless its witness
@@ -62,189 +63,180 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Thread: the event loop.
  */
-public final class Activation<R extends ResidentObject> {
+final class Activation<R extends ResidentObject> {
   private static final Logger LOGGER = LoggerFactory.getLogger(Activation.class);
 
-  private static final long REVOCATION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
-  /**
-   * Prefetched states cannot be evicted, and a recovery may wait minutes for a disk. After this
-   * time only those within a small quota are kept.
-   */
-  private static final long PREFETCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
-
-  private static final long TAKEOVER_POLL_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long HEAD_POLL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** All objects of a log poll, which would delay its recovery on a congested bucket. */
   private static final int MAX_SKIPPED_POLL_COUNT = 6;
 
-  interface Placer<R> {
-    /** Returns a client whose priority follows that of the waiting requests. */
-    BucketClient getBucket();
+  enum Phase {
+    /** It waits for its turn to read the head. */
+    QUEUED,
+    /** It has left the queue, and has no answer from the bucket yet. */
+    READING,
+    /** It waits for the head, for peers, or for the lease of an owner that may be alive. */
+    SEARCHING,
+    /** The object has no live owner. It waits for a recovery, a tail, a load or rival creators. */
+    ACQUIRING,
+    /** A head may name this incarnation. */
+    CLAIMING,
+    /** It has its result or is cancelled, and ignores what is still in progress. */
+    ENDED;
 
-    boolean hasWaiters();
+    boolean canPrecede(Phase next) {
+      return switch (next) {
+        case QUEUED -> false;
+        case READING -> this == QUEUED;
+        // Also after an acquisition that has found a new owner or a silent rival.
+        case SEARCHING -> this != CLAIMING && this != ENDED;
+        // Also after a claim that was replaced or not confirmed.
+        case ACQUIRING -> this == SEARCHING || this == ACQUIRING || this == CLAIMING;
+        case CLAIMING -> this == ACQUIRING;
+        case ENDED -> this != ENDED;
+      };
+    }
 
-    /**
-     * Whether the previous owner has transferred the object, which then starts without a request.
-     */
-    boolean isAdopted();
-
-    /** Replaces this activation, which has cancelled itself, with a new one. */
-    void restartActivation();
-
-    /**
-     * Like {@link #selectPlacement}, for an object whose owner is no member. It prefers the likely
-     * heir (R22).
-     */
-    Optional<Location<R>> selectTakeoverPlacement(IncarnationId owner, int schemaVersion);
-
-    /** Whether the object of {@code owner} probably goes to an heir on another node. */
-    boolean hasOtherHeir(IncarnationId owner);
-
-    /**
-     * Returns the member of {@code owner} if the requests may go there without a read of its lease.
-     * Their gateways check the lease of a member that does not answer.
-     */
-    @Nullable Member findTrustedMember(IncarnationId owner);
-
-    /** Makes {@link #selectPlacement} keep the object if this node can host it. */
-    void preferLocalNode();
-
-    /** Whether a waiting request may create the object. */
-    boolean mayCreate();
-
-    /**
-     * Decides where an unowned object goes. An empty result means this node.
-     *
-     * @param isPrefetched whether this node has started to load the state, and so keeps the object
-     *     if it can, although load reports may have changed the target since
-     */
-    Optional<Location<R>> selectPlacement(
-        int schemaVersion, long restoreBytes, boolean isPrefetched);
+    /** Whether no write is in progress, so that the activation can be cancelled. */
+    boolean isSearching() {
+      return this == QUEUED || this == READING || this == SEARCHING;
+    }
   }
 
+  /** A head with the history that its replacement has, and the takeover that fetched the tail. */
+  private record Candidate(StoredHead stored, History history, @Nullable Takeover takeover) {
+    int getSchemaVersion() {
+      return takeover == null ? stored.head().schemaVersion() : takeover.getSchemaVersion();
+    }
+
+    /** Uploads what the next head needs, and passes that head on, without an owner. */
+    void prepareHead(int inlineBytes, Consumer<Head> callback) {
+      if (takeover == null) {
+        callback.accept(stored.head().advance(stored.head().manifest(), 0));
+      } else {
+        takeover.prepareHead(inlineBytes, callback);
+      }
+    }
+  }
+
+  private final Lookup<R> lookup;
   private final ActivationContext<R> context;
   private final Ownership<R> ownership;
   private final HostContext<R> host;
-  private final HistoryStore store;
-  private final HeadReplacer replacer;
   private final ObjectId id;
   private final ObjectKey key;
-  private final Placer<R> placer;
-  private final Consumer<Location<R>> callback;
-
-  /** An earlier state of the object, which each load rolls forward if the history contains it. */
-  private Pending<Optional<StateSnapshot>> baseState = new Pending<>();
+  private final Member local;
+  private final HistoryStore store;
+  private final HeadReplacer replacer;
+  private final RivalCreators rivals;
+  private final LoadMemory memory;
+  private final StateDraft draft;
+  private Phase phase = Phase.QUEUED;
 
   /** Null while the head is that of a handover. */
   private @Nullable HeadWitness witness;
-
-  private final RivalCreators rivals;
-  private final LoadMemory memory;
-  private final ActivationQueue.Ticket ticket;
-  private Cancellable revocationTimer = Cancellable.NONE;
-  private Cancellable prefetchTimer = Cancellable.NONE;
 
   /** When the search for the head started; null if that head must not be inherited. */
   private @Nullable Long searchStartNanos;
 
   private int skippedPollCount;
-  private boolean hasBaseState;
-  private boolean isClaiming;
-  private boolean isSearching = true;
-  private boolean isCancelled;
-  private boolean isReadingFirstHead;
 
-  Activation(
-      ActivationContext<R> context,
-      ObjectId id,
-      ObjectKey key,
-      Placer<R> placer,
-      LoadMemory memory,
-      ActivationQueue.Ticket ticket,
-      Consumer<Location<R>> callback) {
-    this.memory = memory;
-    memory.failOnUnreadableBlobs();
-    this.ticket = ticket;
-    this.context = context;
+  Activation(Lookup<R> lookup) {
+    this.lookup = lookup;
+    this.context = lookup.context;
     this.ownership = context.ownership();
     this.host = ownership.getHost();
-    HistoryStore prioritized = host.urgentStore().withBucket(placer.getBucket());
-    memory.setStore(prioritized);
+    this.id = lookup.id;
+    this.key = lookup.key;
+    this.local = new Member(ownership.getLog().getIncarnation(), host.cluster().getLocalPeer());
+    HistoryStore prioritized = host.urgentStore().withBucket(lookup.requests.getClient());
     this.store = prioritized.withHeadMemory(this::reserveHead);
     this.replacer = new HeadReplacer(host, store, key);
     this.rivals = new RivalCreators(ownership, context.ownerSearch(), id);
-    this.id = id;
-    this.key = key;
-    this.placer = placer;
-    this.callback = callback;
+    this.memory = new LoadMemory(host.node(), prioritized, id, MemoryPurpose.LOAD);
+    memory.failOnUnreadableBlobs();
+    this.draft = new StateDraft(ownership.getLoader(), memory);
   }
 
   /** Starts with the head that a handover has supplied, if any. A stale one only fails its CAS. */
   void start(@Nullable StoredHead knownHead) {
-    baseState.complete(Optional.empty());
     if (knownHead == null) {
-      ticket.queueHeadRead(this::searchHeadIfNeeded);
+      lookup.ticket.queueHeadRead(this::searchHeadIfNeeded);
     } else {
-      route(knownHead);
+      transitionTo(Phase.SEARCHING);
+      checkBatch(knownHead);
     }
   }
 
-  /** Whether a head may name this incarnation before the object is resident. */
-  boolean isClaiming() {
-    return isClaiming;
+  Phase getPhase() {
+    return phase;
   }
 
-  /** Whether it still waits for the head, or for the lease of an owner that may be alive. */
-  boolean isSearching() {
-    return isSearching;
+  LoadMemory getMemory() {
+    return memory;
   }
 
-  /** Ends the attempt without a result if it is still searching, and so has written nothing. */
+  RivalCreators getRivals() {
+    return rivals;
+  }
+
+  /** Ends the attempt without a result, unless it may have a write in progress. */
   boolean tryCancel() {
-    isCancelled = isSearching;
-    return isCancelled;
+    if (!phase.isSearching()) {
+      return false;
+    }
+    transitionTo(Phase.ENDED);
+    return true;
   }
 
-  /** Whether it has left the queue, and has no answer from the bucket yet. */
-  boolean isReadingFirstHead() {
-    return isReadingFirstHead;
-  }
-
-  /** Ends an activation that {@link #isReadingFirstHead}, or that has not started to. */
+  /** Ends an activation that has no answer from the bucket yet. */
   void abandon() {
-    isCancelled = true;
     host.recordEvent("activation_abandoned");
-    callback.accept(Locator.createFailure(ErrorCode.UNAVAILABLE, "no request waits for " + id));
+    end(new Failed<>(ErrorCode.UNAVAILABLE, "no request waits for " + id));
   }
 
-  /** See {@link RivalCreators#precedes}. */
-  boolean precedesCreator(UUID processId) {
-    return rivals.precedes(processId);
-  }
-
+  /**
+   * Another node or a command may act on this node's denial of the object, so no earlier read of
+   * its head is inherited (R22), and a creation asks that process again (R18).
+   */
   void recordDenial(UUID askingProcessId) {
     searchStartNanos = null;
     rivals.addRival(askingProcessId);
   }
 
+  private void transitionTo(Phase next) {
+    if (!phase.canPrecede(next)) {
+      throw new InvariantViolationException(
+          "illegal transition of an activation: id=%s, from=%s, to=%s".formatted(id, phase, next));
+    }
+    phase = next;
+  }
+
+  private boolean isCancelled() {
+    return phase == Phase.ENDED || ownership.isEnded();
+  }
+
+  private void end(Location<R> location) {
+    boolean wasSearching = phase.isSearching();
+    transitionTo(Phase.ENDED);
+    lookup.handleResult(location, wasSearching);
+  }
+
   /** Clients that have left the queue retry on other nodes, each of which would read the head. */
   private void searchHeadIfNeeded() {
-    if (placer.hasWaiters() || placer.isAdopted()) {
-      isReadingFirstHead = true;
+    if (lookup.isNeeded()) {
+      transitionTo(Phase.READING);
       searchHead();
     } else {
       abandon();
     }
   }
 
-  private void searchHeadUnlessCancelled() {
-    if (!isCancelled && !ownership.isEnded()) {
-      searchHead();
-    }
-  }
-
   private void searchHead() {
+    if (isCancelled()) {
+      return;
+    }
     searchStartNanos = host.scheduler().getMonotonicNanos();
     new HeadSearch(
             context.ownerSearch(),
@@ -252,303 +244,167 @@ public final class Activation<R extends ResidentObject> {
             id,
             key,
             () -> context.expectsTransfer(id),
-            () -> isCancelled || ownership.isEnded(),
+            this::isCancelled,
             this::handleSearch)
         .start(
             () -> {
-              isReadingFirstHead = false;
-              ticket.leaveLane();
+              if (phase == Phase.READING) {
+                transitionTo(Phase.SEARCHING);
+              }
+              lookup.ticket.leaveLane();
             });
   }
 
   /** Only a search can be refused, because a later step may have a load or a claim in progress. */
   private void reserveHead(long byteCount, Consumer<Runnable> onGranted) {
     Runnable proceed = () -> onGranted.accept(() -> {});
-    if (!isSearching || hasBaseState) {
+    if (phase.isSearching() && !draft.isStarted()) {
+      lookup.ticket.leaveLane();
+      memory.reserveHead(
+          byteCount,
+          proceed,
+          error -> {
+            if (phase.isSearching()) {
+              end(new Failed<>(error));
+            }
+          });
+    } else if (phase != Phase.ENDED) {
       proceed.run();
-      return;
     }
-    ticket.leaveLane();
-    memory.reserveHead(
-        byteCount,
-        proceed,
-        error -> {
-          if (!isCancelled && tryCancel()) {
-            callback.accept(new Failed<>(error));
-          }
-        });
   }
 
   private void handleSearch(HeadSearch.Result result) {
-    if (isCancelled) {
+    if (phase == Phase.ENDED) {
       return;
     }
-    // A search can end while its reads or its questions continue.
-    isCancelled = !(result instanceof HeadSearch.HeadFound);
     switch (result) {
       case HeadSearch.HeadFound(HeadStatus.Intact status) -> {
         witness = status.witness();
-        route(status.stored());
+        checkBatch(status.stored());
       }
       case HeadSearch.OwnerFound(Member owner) -> reportOwner(owner);
       case HeadSearch.Refused(HostError error) -> {
         // The search may follow a failed claim. Its refusal must not be cached like a blob's.
-        isSearching = true;
-        callback.accept(new Failed<>(error));
+        transitionTo(Phase.SEARCHING);
+        end(new Failed<>(error));
       }
     }
   }
 
   /** Continues with a head that was read after the witness. */
   private void handleHead(HistoryResult<StoredHead> result) {
-    if (isCancelled) {
-      return;
-    }
     if (result instanceof Success<StoredHead>(StoredHead stored)
         && stored.etag() != null
         && witness != null
         && !witness.isAheadOf(stored.head())) {
-      route(stored);
+      checkBatch(stored);
     } else {
       searchHead();
     }
   }
 
   /** The head of a batch that is not committed is not claimed (R21). */
-  private void route(StoredHead stored) {
-    ticket.leaveLane();
+  private void checkBatch(StoredHead stored) {
+    lookup.ticket.leaveLane();
     Consumer<HistoryResult<Optional<BatchRecord>>> onBatch =
         result -> {
-          if (isCancelled || ownership.isEnded()) {
+          if (isCancelled()) {
             return;
           }
           switch (result) {
             case Failure<Optional<BatchRecord>> failure -> reportFailure(failure);
             case Success<Optional<BatchRecord>>(var batch) when batch.isPresent() ->
-                callback.accept(
-                    Locator.createFailure(ErrorCode.UNAVAILABLE, batch.get().describeState()));
-            case Success<Optional<BatchRecord>> _ -> routeCommitted(stored);
+                end(new Failed<>(ErrorCode.UNAVAILABLE, batch.get().describeState()));
+            case Success<Optional<BatchRecord>> _ -> planHead(stored);
           }
         };
     host.batches().findUncommittedBatch(stored.head(), onBatch);
   }
 
-  private void routeCommitted(StoredHead stored) {
-    if (stored.head().id() == null && !placer.mayCreate()) {
-      callback.accept(
-          Locator.createFailure(ErrorCode.NOT_FOUND, "object " + id + " does not exist"));
-      return;
-    }
+  private void planHead(StoredHead stored) {
     IncarnationId owner = stored.head().owner();
-    boolean isOwn = ownership.getLog().getIncarnation().equals(owner);
-    Member trusted =
-        owner == null || isOwn || !isSearching ? null : placer.findTrustedMember(owner);
-    if (trusted != null) {
-      reportOwner(trusted);
+    IncomingMove move = context.incomingMoves().get(id);
+    Plan plan =
+        ActivationPlanner.planHead(
+            local.incarnation(),
+            stored,
+            lookup.mayCreate(),
+            owner != null && phase.isSearching() ? lookup.placement.findTrustedMember(owner) : null,
+            move == null ? IncomingMove.NOT_PREPARED : move.getSenderEpoch());
+    if (plan instanceof Plan.Refuse || plan instanceof Plan.Redirect) {
+      executePlan(plan, stored);
       return;
     }
-    long inlineBytes = isOwn ? 0 : stored.head().manifest().inline().length();
-    if (!ticket.getHeadShare().tryHold(owner, inlineBytes, this::searchHeadUnlessCancelled)) {
+    boolean isOwnerMember = owner != null && host.cluster().findMember(owner) != null;
+    long inlineBytes =
+        local.incarnation().equals(owner) ? 0 : stored.head().manifest().inline().length();
+    boolean isHeld = lookup.ticket.getHeadShare().tryHold(owner, inlineBytes, this::searchHead);
+    transitionTo(isOwnerMember && plan instanceof Plan.Resolve ? Phase.SEARCHING : Phase.ACQUIRING);
+    if (isHeld) {
+      executePlan(plan, stored);
+    } else {
       host.recordEvent("head_dropped_for_memory");
-      isSearching = owner != null && isMember(owner);
-      return;
     }
-    if (owner == null || isOwn) {
-      Head head = stored.head();
-      isSearching = false;
-      if (owner != null) {
-        IncomingMove move = takeIncomingMove();
-        if (move != null && move.isTransferredBy(head)) {
-          startTransferred(stored, move);
-          return;
-        }
+  }
+
+  private Plan planSuccession(StoredHead stored, TailResolver.Result resolved) {
+    return ActivationPlanner.planSuccession(
+        local, stored.head(), resolved, witness, searchStartNanos);
+  }
+
+  private void executePlan(Plan plan, StoredHead stored) {
+    var unchanged = new Candidate(stored, new History(key, stored.head().manifest()), null);
+    switch (plan) {
+      case Plan.Refuse _ ->
+          end(new Failed<>(ErrorCode.NOT_FOUND, "object " + id + " does not exist"));
+      case Plan.Redirect(Member owner) -> reportOwner(owner);
+      case Plan.Create _ -> createObject(unchanged);
+      case Plan.Claim _ -> claimObject(unchanged);
+      case Plan.Reclaim _ -> {
         host.recordEvent("late_claim");
+        claimObject(unchanged);
       }
-      claim(
-          stored,
-          new History(key, head.manifest()),
-          head.schemaVersion(),
-          onHead -> onHead.accept(head.advance(head.manifest(), 0)));
-      return;
+      case Plan.Transfer _ -> startTransferred(unchanged, requireNonNull(takeIncomingMove()));
+      case Plan.Resolve(IncarnationId owner) -> resolveOwner(stored, owner);
+      case Plan.Takeover takeover -> fetchTail(stored, takeover.heirLog(), this::claimObject);
+      case Plan.Inherit inherit -> inheritObject(stored, inherit);
+      case Plan.Reread _ -> {
+        host.recordEvent("inherited_head_reread");
+        lookup.placement.preferLocalNode();
+        searchHead();
+      }
     }
-    boolean isMember = isMember(owner);
-    if (!isMember
-        && !hasBaseState
-        && placer.selectTakeoverPlacement(owner, stored.head().schemaVersion()).orElse(null)
+  }
+
+  private void resolveOwner(StoredHead stored, IncarnationId owner) {
+    if (phase == Phase.ACQUIRING
+        && !draft.isStarted()
+        && lookup.placement.selectTakeoverLocation(owner, stored.head().schemaVersion())
             instanceof Remote<R> target) {
       // The target prefetches during the recovery only if it gets the request now.
-      callback.accept(target);
+      end(target);
       return;
     }
-    isSearching = isMember;
-    var closed = new Pending<TailResolver.Result>();
-    var isTakeover = new Pending<Boolean>();
-    var isResolved = new Pending<Boolean>();
-    isTakeover.await(_ -> watchDeletion(stored, isResolved));
-    isTakeover.await(
-        _ -> {
-          if (!closed.isComplete() && !hasBaseState && !placer.hasOtherHeir(owner)) {
-            boolean isLocal =
-                ownership.getLoader().isLocal(new History(key, stored.head().manifest()));
-            ticket.queuePrefetch(owner, isLocal, () -> prefetch(stored.head(), isLocal, closed));
-          }
-          closed.await(result -> ticket.queueTakeover(owner, () -> takeOver(stored, result)));
-        });
-    watchRevocation(owner, isMember ? REVOCATION_POLL_NANOS : 0, isTakeover);
-    var local = new Member(ownership.getLog().getIncarnation(), host.cluster().getLocalPeer());
-    new TailResolver(host.cluster(), key, stored.head())
-        .resolveTail(
+    new RecoveryWait(lookup, draft, stored.head(), () -> phase == Phase.ENDED)
+        .start(
             local,
-            result -> {
-              isResolved.complete(true);
-              revocationTimer.cancel();
-              prefetchTimer.cancel();
-              if (isCancelled) {
+            isResolved -> watchDeletion(stored, isResolved),
+            resolved -> {
+              if (planSuccession(stored, resolved) instanceof Plan.Redirect(Member member)) {
+                reportOwner(member);
                 return;
               }
-              switch (result) {
-                case TailResolver.Owned(Member member) -> reportOwner(member);
-                case TailResolver.Inherited inherited when !inherited.heir().equals(local) ->
-                    reportOwner(inherited.heir());
-                case TailResolver.Inherited _, TailResolver.Closed _ -> {
-                  isSearching = false;
-                  closed.complete(result);
-                  isTakeover.complete(true);
-                }
-              }
+              transitionTo(Phase.ACQUIRING);
+              // A denial during the wait for admission changes the plan.
+              lookup.ticket.queueTakeover(
+                  owner, () -> executePlan(planSuccession(stored, resolved), stored));
             });
   }
 
-  private boolean isMember(IncarnationId incarnation) {
-    return host.cluster().findMember(incarnation) != null;
-  }
-
-  /**
-   * A slow read of a lease is no evidence of a failover. Loading a live owner's state for it would
-   * slow the bucket further.
-   */
-  private void watchRevocation(IncarnationId owner, long delayNanos, Pending<Boolean> isTakeover) {
-    Runnable check =
-        () -> {
-          if (isCancelled || ownership.isEnded()) {
-            return;
-          }
-          if (isMember(owner)) {
-            watchRevocation(owner, REVOCATION_POLL_NANOS, isTakeover);
-          } else {
-            isTakeover.complete(true);
-          }
-        };
-    revocationTimer = host.scheduler().schedule(delayNanos, check);
-  }
-
-  /** Starts the epoch that the previous owner has claimed for this incarnation (R19). */
-  private void startTransferred(StoredHead stored, IncomingMove move) {
-    isClaiming = true;
-    host.recordEvent("object_transferred");
-    Pending<HistoryResult<StateSnapshot>> loaded =
-        loadState(new History(key, stored.head().manifest()));
-    replacer.confirmHead(
-        stored.head(),
-        move.getSenderEpoch(),
-        move.getWitness(),
-        () -> loaded.await(state -> finish(stored, state)),
-        unconfirmed -> handleReplacement(unconfirmed, _ -> {}));
-  }
-
-  /** Ends the accepted offer of the object, if any, and keeps its state for the next load. */
-  private @Nullable IncomingMove takeIncomingMove() {
-    IncomingMove move = context.incomingMoves().get(id);
-    StateSnapshot prepared = move == null ? null : move.findPreparedState();
-    if (move != null && prepared != null && !hasBaseState) {
-      memory.takeReservation(move.getMemory());
-      baseState = new Pending<>();
-      baseState.complete(Optional.of(prepared));
-      hasBaseState = true;
-    }
-    context.incomingMoves().expire(id);
-    return move;
-  }
-
-  private void reportOwner(Member owner) {
-    if (owner.peer().processId().equals(host.cluster().getLocalPeer().processId())) {
-      String message = "the previous incarnation of this node is not revoked yet";
-      callback.accept(new Failed<>(HostError.of(ErrorCode.UNAVAILABLE, message)));
-    } else {
-      callback.accept(new Remote<>(owner, true));
-    }
-  }
-
-  /** All objects of one log share the timeout, so later requests do not fill the memory again. */
-  private void prefetch(Head head, boolean isLocal, Pending<TailResolver.Result> closed) {
-    var history = new History(key, head.manifest());
-    long remainingNanos = PREFETCH_TIMEOUT_NANOS - ticket.getLaneAgeNanos();
-    if (remainingNanos <= 0
-        || isCancelled
-        || placer.hasOtherHeir(Objects.requireNonNull(head.owner()))
-        || placer
-            .selectPlacement(
-                head.schemaVersion(), ownership.getLoader().estimateStateBytes(history), false)
-            .isPresent()) {
-      ticket.releaseSlot();
-      return;
-    }
-    host.recordEvent("state_prefetched");
-    prefetchTimer = host.scheduler().schedule(remainingNanos, () -> dropPrefetchedState(closed));
-    replaceBaseState(onState -> ownership.getLoader().prefetchState(history, memory, onState))
-        .await(
-            _ -> {
-              if (closed.isComplete() || isCancelled) {
-                return;
-              }
-              if (isLocal
-                  && host.images().findImagePosition(key) != null
-                  && ticket.tryRetainPrefetch(memory.getReservation().getByteCount())) {
-                // The next image is decoded during the recovery too.
-                prefetchTimer.cancel();
-                ticket.leaveLane();
-              } else {
-                ticket.releaseSlot();
-              }
-            });
-  }
-
-  private void dropPrefetchedState(Pending<TailResolver.Result> closed) {
-    baseState.await(
-        _ -> {
-          if (!closed.isComplete()
-              && !ticket.tryRetainPrefetch(memory.getReservation().getByteCount())) {
-            host.recordEvent("prefetch_dropped");
-            memory.getReservation().release();
-            baseState = new Pending<>();
-            baseState.complete(Optional.empty());
-            hasBaseState = false;
-          }
-        });
-  }
-
-  private void takeOver(StoredHead stored, TailResolver.Result resolved) {
-    isSearching = false;
-    var isInheritable = new Pending<Boolean>();
-    if (resolved instanceof TailResolver.Inherited inherited) {
-      placer.preferLocalNode();
-      // The floor may have passed a checkpoint or a release that followed an earlier read.
-      if (searchStartNanos != null && searchStartNanos - inherited.revocationSeenNanos() < 0) {
-        host.recordEvent("inherited_head_reread");
-        searchHead();
-        return;
-      }
-      checkInheritable(stored.head(), isInheritable::complete);
-    }
-    var takeover =
-        new Takeover(
-            host,
-            store,
-            key,
-            stored.head(),
-            resolved instanceof TailResolver.Closed closed ? closed.heirLog() : null);
+  private void fetchTail(
+      StoredHead stored, @Nullable HeirLog heirLog, Consumer<Candidate> onFetched) {
+    var takeover = new Takeover(host, store, key, stored.head(), heirLog);
     memory.replaceTail(takeover::close);
-
     var isFetched = new Pending<Boolean>();
     // A forced deletion replaces the head of an object whose tail cannot be read.
     watchHead(
@@ -565,138 +421,11 @@ public final class Activation<R extends ResidentObject> {
           }
           isFetched.complete(true);
           switch (result) {
-            case Success<History>(History history)
-                when resolved instanceof TailResolver.Inherited inherited ->
-                isInheritable.await(
-                    mayInherit ->
-                        continueAsHeir(
-                            stored, history, takeover, mayInherit ? inherited.heirLog() : null));
-            case Success<History>(History history) -> claimWithTail(stored, history, takeover);
+            case Success<History>(History history) ->
+                onFetched.accept(new Candidate(stored, history, takeover));
             case Failure<History> failure -> retryIfHeadChanged(stored, failure);
           }
         });
-  }
-
-  private void claimWithTail(StoredHead stored, History history, Takeover takeover) {
-    int inlineBytes = host.config().history().claimInlineBytes();
-    claim(
-        stored,
-        history,
-        takeover.getSchemaVersion(),
-        onHead -> takeover.prepareHead(inlineBytes, onHead));
-  }
-
-  /**
-   * Checks that the witness confirms the epoch of {@code head}, and that its owner has sent no CAS
-   * that ends it (R23).
-   */
-  private void checkInheritable(Head head, Consumer<Boolean> callback) {
-    IncarnationId log = Objects.requireNonNull(head.owner());
-    if (witness == null
-        || !witness.confirmsOwner(head)
-        || !context.inheritances().isAvailable(log, key)) {
-      callback.accept(false);
-      return;
-    }
-    host.cluster()
-        .fetchTail(
-            log,
-            key.getStopKey(),
-            new Position(head.epoch(), 0),
-            0,
-            page -> {
-              if (!page.isLast()) {
-                host.recordEvent("stop_record_found");
-              }
-              callback.accept(page.isLast());
-            });
-  }
-
-  /**
-   * Starts the object before its claim if possible (R22). No other node may replace the head, so an
-   * heir that cannot host the object releases it.
-   *
-   * @param heirLog null if the object must be claimed first
-   */
-  private void continueAsHeir(
-      StoredHead stored, History history, Takeover takeover, @Nullable HeirLog heirLog) {
-    if (ownership.isEnded()) {
-      return;
-    }
-    Runnable claimFirst =
-        () -> {
-          context.inheritances().markUsed(Objects.requireNonNull(stored.head().owner()), key);
-          if (findOtherLocation(history, takeover.getSchemaVersion()).orElse(null)
-              instanceof Remote<R> target) {
-            releaseTo(target, stored, takeover);
-          } else {
-            claimWithTail(stored, history, takeover);
-          }
-        };
-    takeIncomingMove();
-    if (heirLog == null || findOtherLocation(history, takeover.getSchemaVersion()).isPresent()) {
-      claimFirst.run();
-      return;
-    }
-    takeover.prepareInheritance(
-        stored,
-        heirLog,
-        prepared ->
-            prepared.ifPresentOrElse(
-                claim ->
-                    loadState(history).await(loaded -> startInherited(claim, loaded, claimFirst)),
-                claimFirst));
-  }
-
-  private void startInherited(
-      TrailingClaim claim, HistoryResult<StateSnapshot> loaded, Runnable claimFirst) {
-    if (ownership.isEnded()) {
-      return;
-    }
-    Inheritances inheritances = context.inheritances();
-    IncarnationId log = Objects.requireNonNull(claim.base().head().owner());
-    Head head = claim.createHead();
-    if (loaded instanceof Success<StateSnapshot>(StateSnapshot state)
-        && searchStartNanos != null
-        && replacer.findImageAheadOf(head) == null
-        && inheritances.isAvailable(log, key)) {
-      host.recordEvent("object_inherited");
-      inheritances.markUsed(log, key);
-      ClaimedObject<R> object = startObject(new StoredHead(head, null), state, claim);
-      inheritances.addClaim(log, object::completeClaim);
-      callback.accept(new Local<>(object.getResident()));
-    } else {
-      claimFirst.run();
-    }
-  }
-
-  private void releaseTo(Remote<R> target, StoredHead stored, Takeover takeover) {
-    replacer.replaceHead(
-        stored,
-        witness,
-        onHead -> takeover.prepareHead(host.config().history().inlineBytes(), onHead),
-        result ->
-            handleReplacement(
-                result,
-                _ -> {
-                  host.recordEvent("heir_released_object");
-                  callback.accept(target);
-                }));
-  }
-
-  private void handleReplacement(HeadReplacer.Result result, Consumer<StoredHead> onConfirmed) {
-    switch (result) {
-      case HeadReplacer.Confirmed(StoredHead written) -> onConfirmed.accept(written);
-      case HeadReplacer.Replaced(HistoryResult<StoredHead> current) -> {
-        host.recordEvent("claim_replaced");
-        isClaiming = false;
-        handleHead(current);
-      }
-      case HeadReplacer.Unconfirmed _ -> {
-        isClaiming = false;
-        searchHead();
-      }
-    }
   }
 
   /** A forced deletion does not wait for a recovery that a damaged segment blocks. */
@@ -705,10 +434,9 @@ public final class Activation<R extends ResidentObject> {
         isResolved,
         head -> head.claim().baseEpoch() >= stored.head().epoch(),
         _ -> {
-          if (!isCancelled) {
-            isCancelled = true;
-            prefetchTimer.cancel();
-            placer.restartActivation();
+          if (phase != Phase.ENDED) {
+            transitionTo(Phase.ENDED);
+            lookup.restart(null);
           }
         });
   }
@@ -732,19 +460,17 @@ public final class Activation<R extends ResidentObject> {
             watchHead(isDone, isReplacement, onReplaced);
           }
         };
-    Cancellable timer =
-        host.scheduler()
-            .schedule(
-                TAKEOVER_POLL_NANOS,
-                () -> {
-                  if (placer.hasWaiters()
-                      && (!store.getBucket().isCongested()
-                          || ++skippedPollCount % MAX_SKIPPED_POLL_COUNT == 0)) {
-                    store.readHead(key, onHead);
-                  } else if (!ownership.isEnded()) {
-                    watchHead(isDone, isReplacement, onReplaced);
-                  }
-                });
+    Runnable poll =
+        () -> {
+          if (lookup.hasWaiters()
+              && (!store.getBucket().isCongested()
+                  || ++skippedPollCount % MAX_SKIPPED_POLL_COUNT == 0)) {
+            store.readHead(key, onHead);
+          } else if (!ownership.isEnded()) {
+            watchHead(isDone, isReplacement, onReplaced);
+          }
+        };
+    Cancellable timer = host.scheduler().schedule(HEAD_POLL_NANOS, poll);
     isDone.await(_ -> timer.cancel());
   }
 
@@ -762,67 +488,202 @@ public final class Activation<R extends ResidentObject> {
         });
   }
 
-  private void claim(
-      StoredHead stored, History history, int schemaVersion, Consumer<Consumer<Head>> prepareHead) {
+  /** Starts the object before its claim if possible (R22). */
+  private void inheritObject(StoredHead stored, Plan.Inherit plan) {
+    lookup.placement.preferLocalNode();
+    var isInheritable = new Pending<Boolean>();
+    if (plan.isConfirmed()) {
+      context.inheritances().checkInheritable(key, stored.head(), isInheritable::complete);
+    } else {
+      isInheritable.complete(false);
+    }
+    fetchTail(
+        stored,
+        null,
+        candidate ->
+            isInheritable.await(
+                mayInherit -> continueAsHeir(candidate, mayInherit ? plan.heirLog() : null)));
+  }
+
+  /** {@code heirLog} is null if the object must be claimed first. */
+  private void continueAsHeir(Candidate candidate, @Nullable HeirLog heirLog) {
     if (ownership.isEnded()) {
       return;
     }
     takeIncomingMove();
-    Optional<Location<R>> elsewhere = findOtherLocation(history, schemaVersion);
-    IncarnationId incarnation = ownership.getLog().getIncarnation();
-    if (elsewhere.isPresent() && !incarnation.equals(stored.head().owner())) {
-      callback.accept(elsewhere.get());
+    if (heirLog == null || findOtherLocation(candidate) != null) {
+      claimAsHeir(candidate);
       return;
     }
-    if (stored.head().owner() == null && ownership.getLoader().wasDamaged(key)) {
-      // A claim and its release would change the head that a repair is about to replace (R18).
-      loadState(history)
-          .await(
-              loaded -> {
-                if (loaded instanceof Failure<StateSnapshot> failure) {
-                  retryIfHeadChanged(stored, failure);
-                } else {
-                  claim(stored, history, schemaVersion, prepareHead);
-                }
-              });
+    Consumer<TrailingClaim> load =
+        claim ->
+            draft
+                .loadState(candidate.history())
+                .await(loaded -> startInherited(candidate, claim, loaded));
+    requireNonNull(candidate.takeover())
+        .prepareInheritance(
+            candidate.stored(),
+            heirLog,
+            prepared -> prepared.ifPresentOrElse(load, () -> claimAsHeir(candidate)));
+  }
+
+  private void startInherited(
+      Candidate candidate, TrailingClaim claim, HistoryResult<StateSnapshot> loaded) {
+    if (ownership.isEnded()) {
       return;
     }
-    if (stored.etag() == null && !rivals.isEmpty()) {
-      rivals.askRivals(
-          found -> {
-            if (found.owner().isPresent()) {
-              reportOwner(found.owner().get());
-            } else if (found.silent().isPresent() || found.isDelayed()) {
-              isSearching = true;
-              searchHead();
-            } else {
-              claim(stored, history, schemaVersion, prepareHead);
-            }
-          });
+    Inheritances inheritances = context.inheritances();
+    IncarnationId log = requireNonNull(claim.base().head().owner());
+    Head head = claim.createHead();
+    if (loaded instanceof Success<StateSnapshot>(StateSnapshot state)
+        && searchStartNanos != null
+        && replacer.findImageAheadOf(head) == null
+        && inheritances.isAvailable(log, key)) {
+      host.recordEvent("object_inherited");
+      inheritances.markUsed(log, key);
+      ClaimedObject<R> object = startObject(new StoredHead(head, null), state, claim);
+      inheritances.addClaim(log, object::completeClaim);
+      end(new Local<>(object.getResident()));
+    } else {
+      claimAsHeir(candidate);
+    }
+  }
+
+  /** No other node may replace the head, so an heir that cannot host the object releases it. */
+  private void claimAsHeir(Candidate candidate) {
+    context.inheritances().markUsed(requireNonNull(candidate.stored().head().owner()), key);
+    if (!(findOtherLocation(candidate) instanceof Remote<R> target)) {
+      claimObject(candidate);
       return;
     }
-    isClaiming = true;
-    Pending<HistoryResult<StateSnapshot>> loaded = loadState(history);
+    replacer.replaceHead(
+        candidate.stored(),
+        witness,
+        onHead -> candidate.prepareHead(host.config().history().inlineBytes(), onHead),
+        result ->
+            handleReplacement(
+                result,
+                _ -> {
+                  host.recordEvent("heir_released_object");
+                  end(target);
+                }));
+  }
+
+  private void createObject(Candidate absent) {
+    if (!tryPlaceLocally(absent)) {
+      return;
+    } else if (rivals.isEmpty()) {
+      writeClaim(absent);
+      return;
+    }
+    rivals.askRivals(
+        found -> {
+          if (found.owner().isPresent()) {
+            reportOwner(found.owner().get());
+          } else if (found.silent().isPresent() || found.isDelayed()) {
+            transitionTo(Phase.SEARCHING);
+            searchHead();
+          } else {
+            createObject(absent);
+          }
+        });
+  }
+
+  private void claimObject(Candidate candidate) {
+    if (!tryPlaceLocally(candidate)) {
+      return;
+    } else if (candidate.stored().head().owner() != null
+        || !ownership.getLoader().wasDamaged(key)) {
+      writeClaim(candidate);
+      return;
+    }
+    // A claim and its release would change the head that a repair is about to replace (R18).
+    draft
+        .loadState(candidate.history())
+        .await(
+            loaded -> {
+              if (loaded instanceof Failure<StateSnapshot> failure) {
+                retryIfHeadChanged(candidate.stored(), failure);
+              } else {
+                claimObject(candidate);
+              }
+            });
+  }
+
+  /** Returns whether this node hosts the object. Otherwise the activation has ended. */
+  private boolean tryPlaceLocally(Candidate candidate) {
+    if (ownership.isEnded()) {
+      return false;
+    }
+    takeIncomingMove();
+    Location<R> other = findOtherLocation(candidate);
+    if (other == null || local.incarnation().equals(candidate.stored().head().owner())) {
+      return true;
+    }
+    end(other);
+    return false;
+  }
+
+  private @Nullable Location<R> findOtherLocation(Candidate candidate) {
+    Failure<?> readFailure = ownership.getLoader().findReadFailure(key);
+    return readFailure != null
+        ? new Failed<>(readFailure.toError())
+        : lookup.placement.selectOtherLocation(
+            candidate.getSchemaVersion(),
+            draft.isStarted() ? 0 : ownership.getLoader().estimateStateBytes(candidate.history()),
+            draft.isStarted());
+  }
+
+  /** Ends the accepted offer of the object, if any, and keeps its state for the next load. */
+  private @Nullable IncomingMove takeIncomingMove() {
+    IncomingMove move = context.incomingMoves().get(id);
+    StateSnapshot prepared = move == null ? null : move.findPreparedState();
+    if (move != null && prepared != null && !draft.isStarted()) {
+      draft.adoptState(prepared, move.getMemory());
+    }
+    context.incomingMoves().expire(id);
+    return move;
+  }
+
+  /** Starts the epoch that the previous owner has claimed for this incarnation (R19). */
+  private void startTransferred(Candidate transferred, IncomingMove move) {
+    transitionTo(Phase.CLAIMING);
+    host.recordEvent("object_transferred");
+    StoredHead stored = transferred.stored();
+    Pending<HistoryResult<StateSnapshot>> loaded = draft.loadState(transferred.history());
+    replacer.confirmHead(
+        stored.head(),
+        move.getSenderEpoch(),
+        move.getWitness(),
+        () -> loaded.await(state -> finishClaim(stored, state)),
+        unconfirmed -> handleReplacement(unconfirmed, _ -> {}));
+  }
+
+  private void writeClaim(Candidate candidate) {
+    transitionTo(Phase.CLAIMING);
+    StoredHead stored = candidate.stored();
+    Pending<HistoryResult<StateSnapshot>> loaded = draft.loadState(candidate.history());
+    boolean hasTail =
+        !candidate.history().getLast().position().equals(stored.head().getLastPosition());
     Consumer<StoredHead> onClaimed =
         claimed -> {
-          host.recordEvent(
-              history.getLast().position().equals(stored.head().getLastPosition())
-                  ? "object_claimed"
-                  : "object_claimed_with_tail");
-          loaded.await(state -> finish(claimed, state));
+          host.recordEvent(hasTail ? "object_claimed_with_tail" : "object_claimed");
+          loaded.await(state -> finishClaim(claimed, state));
         };
-    long firstEpoch = host.node().identity().firstEpoch();
     UnaryOperator<Head> startEpoch =
         head ->
-            head.skipEpochsBelow(firstEpoch)
-                .withNewEpoch(id, incarnation, host.scheduler().getWallMillis());
+            head.skipEpochsBelow(host.node().identity().firstEpoch())
+                .withNewEpoch(id, local.incarnation(), host.scheduler().getWallMillis());
+    int inlineBytes = host.config().history().claimInlineBytes();
     endOwnEpoch(
         stored.head(),
         releaseFloor ->
             replacer.replaceHead(
                 stored,
                 witness,
-                onHead -> prepareHead.accept(head -> onHead.accept(startEpoch.apply(head))),
+                onHead ->
+                    candidate.prepareHead(
+                        inlineBytes, head -> onHead.accept(startEpoch.apply(head))),
                 result -> {
                   releaseFloor.run();
                   handleReplacement(result, onClaimed);
@@ -844,54 +705,29 @@ public final class Activation<R extends ResidentObject> {
     }
   }
 
-  /** Returns the answer if this node does not host the object. */
-  private Optional<Location<R>> findOtherLocation(History history, int schemaVersion) {
-    Failure<?> readFailure = ownership.getLoader().findReadFailure(key);
-    return readFailure != null
-        ? Optional.of(new Failed<>(readFailure.toError()))
-        : placer.selectPlacement(
-            schemaVersion,
-            hasBaseState ? 0 : ownership.getLoader().estimateStateBytes(history),
-            hasBaseState);
+  private void handleReplacement(HeadReplacer.Result result, Consumer<StoredHead> onConfirmed) {
+    switch (result) {
+      case HeadReplacer.Confirmed(StoredHead written) -> onConfirmed.accept(written);
+      case HeadReplacer.Replaced(HistoryResult<StoredHead> current) -> {
+        host.recordEvent("claim_replaced");
+        transitionTo(Phase.ACQUIRING);
+        handleHead(current);
+      }
+      case HeadReplacer.Unconfirmed _ -> {
+        transitionTo(Phase.ACQUIRING);
+        searchHead();
+      }
+    }
   }
 
-  /** Loads the latest state of {@code history} from the previous load, and replaces that one. */
-  private Pending<HistoryResult<StateSnapshot>> loadState(History history) {
-    Pending<Optional<StateSnapshot>> previous = baseState;
-    return replaceBaseState(
-        onState ->
-            previous.await(
-                base ->
-                    ownership.getLoader().loadState(history, base.orElse(null), memory, onState)));
-  }
-
-  private Pending<HistoryResult<StateSnapshot>> replaceBaseState(
-      Consumer<Consumer<HistoryResult<ObjectState>>> load) {
-    var loaded = new Pending<HistoryResult<StateSnapshot>>();
-    var nextBase = new Pending<Optional<StateSnapshot>>();
-    loaded.await(
-        result ->
-            nextBase.complete(
-                result instanceof Success<StateSnapshot>(StateSnapshot state)
-                    ? Optional.of(state)
-                    : Optional.empty()));
-    Consumer<HistoryResult<ObjectState>> onState =
-        HistoryResult.<ObjectState, StateSnapshot>chain(
-            loaded::complete, state -> loaded.complete(new Success<>(state.snapshot())));
-    load.accept(onState);
-    baseState = nextBase;
-    hasBaseState = true;
-    return loaded;
-  }
-
-  private void finish(StoredHead claimed, HistoryResult<StateSnapshot> loaded) {
+  private void finishClaim(StoredHead claimed, HistoryResult<StateSnapshot> loaded) {
     if (ownership.isEnded()) {
       return;
     }
     Head head = claimed.head();
     switch (loaded) {
       case Success<StateSnapshot>(StateSnapshot state) ->
-          callback.accept(new Local<>(startObject(claimed, state, null).getResident()));
+          end(new Local<>(startObject(claimed, state, null).getResident()));
       case Failure<StateSnapshot> failure ->
           ownership.commitStopRecord(
               key,
@@ -925,18 +761,26 @@ public final class Activation<R extends ResidentObject> {
     return object;
   }
 
+  private void reportOwner(Member owner) {
+    String message = "the previous incarnation of this node is not revoked yet";
+    end(
+        owner.peer().processId().equals(local.peer().processId())
+            ? new Failed<>(ErrorCode.UNAVAILABLE, message)
+            : new Remote<>(owner, true));
+  }
+
   private void reportFailure(Failure<?> failure) {
     if (failure.cause() == HistoryResult.Cause.NO_MEMORY) {
       host.recordEvent("activation_refused");
-      callback.accept(new Failed<>(failure.toError()));
+      end(new Failed<>(failure.toError()));
       return;
     }
     LOGGER.error("cannot activate object {}: {}", key, failure.message());
     if (failure.cause() == HistoryResult.Cause.UNREADABLE) {
-      callback.accept(new Failed<>(failure.toError()));
+      end(new Failed<>(failure.toError()));
       return;
     }
     host.recordEvent("activation_damaged");
-    callback.accept(new Failed<>(HostError.of(ErrorCode.CORRUPT_DATA, failure.message())));
+    end(new Failed<>(ErrorCode.CORRUPT_DATA, failure.message()));
   }
 }

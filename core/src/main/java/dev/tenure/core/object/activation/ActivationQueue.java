@@ -176,6 +176,10 @@ final class ActivationQueue {
       return lane != null && lane.waiting.contains(this);
     }
 
+    boolean isUrgent() {
+      return isUrgent;
+    }
+
     void markUrgent() {
       isUrgent = true;
       if (lane != null && isWaiting()) {

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: the shard.
  */
 public final class IncomingMove {
-  private static final long NOT_PREPARED = Long.MAX_VALUE;
+  static final long NOT_PREPARED = Long.MAX_VALUE;
 
   private final long offerId;
   private final LoadMemory memory;
@@ -70,20 +70,16 @@ public final class IncomingMove {
     return witness;
   }
 
+  /**
+   * Returns the epoch of the prepared head, or {@link #NOT_PREPARED}. A head of a later epoch that
+   * names this incarnation was written after the offer was accepted, so no handler has run in it.
+   */
   long getSenderEpoch() {
     return senderEpoch;
   }
 
   public boolean isPrepared() {
     return senderEpoch != NOT_PREPARED;
-  }
-
-  /**
-   * Whether {@code head}, which names this incarnation, was written after the offer was accepted.
-   * No handler has then run in its epoch.
-   */
-  boolean isTransferredBy(Head head) {
-    return head.epoch() > senderEpoch;
   }
 
   public void addPart(byte[] encoded, Consumer<Boolean> callback) {

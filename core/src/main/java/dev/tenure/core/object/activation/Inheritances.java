@@ -1,14 +1,18 @@
 package dev.tenure.core.object.activation;
 
+import dev.tenure.api.Position;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.InheritanceActivity;
+import dev.tenure.core.log.TailPage;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.object.claim.HostContext;
+import dev.tenure.core.storage.history.Head;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -28,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Thread: the event loop.
  */
-public final class Inheritances {
+final class Inheritances {
   /** For each log, on all shards together. The claims compete with the objects' requests. */
   private static final int MAX_CONCURRENT_CLAIMS = 32;
 
@@ -85,6 +89,24 @@ public final class Inheritances {
         && isAccepting.getAsBoolean();
   }
 
+  /** Checks that the object is available, and that no CAS has ended the epoch of its head (R23). */
+  void checkInheritable(ObjectKey objectKey, Head head, Consumer<Boolean> callback) {
+    IncarnationId log = Objects.requireNonNull(head.owner());
+    if (!isAvailable(log, objectKey)) {
+      callback.accept(false);
+      return;
+    }
+    Consumer<TailPage> onStopRecords =
+        page -> {
+          if (!page.isLast()) {
+            host.recordEvent("stop_record_found");
+          }
+          callback.accept(page.isLast());
+        };
+    host.cluster()
+        .fetchTail(log, objectKey.getStopKey(), new Position(head.epoch(), 0), 0, onStopRecords);
+  }
+
   /** Makes the object unavailable, before it starts or a CAS of its head is sent. */
   void markUsed(IncarnationId log, ObjectKey objectKey) {
     Inheritance inheritance = getInheritance(log);
@@ -126,8 +148,7 @@ public final class Inheritances {
    *
    * @param hasBacklog whether lookups wait that may be for objects of a log
    */
-  public void finishInheritance(
-      IncarnationId log, Predicate<IncarnationId> hasBacklog, Runnable onDone) {
+  void finishInheritance(IncarnationId log, Predicate<IncarnationId> hasBacklog, Runnable onDone) {
     Inheritance inheritance = getInheritance(log);
     if (hasBacklog.test(log)) {
       activity.recordBacklog(host.scheduler().getMonotonicNanos());

@@ -5,6 +5,7 @@ import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.object.claim.ResidentObject;
 import dev.tenure.core.port.Cancellable;
+import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.util.List;
 import java.util.function.Consumer;
@@ -82,5 +83,9 @@ public interface ObjectDirectory<R extends ResidentObject> {
    */
   record Remote<R>(Member member, boolean isOwner) implements Location<R> {}
 
-  record Failed<R>(HostError error) implements Location<R> {}
+  record Failed<R>(HostError error) implements Location<R> {
+    public Failed(ErrorCode code, String message) {
+      this(HostError.of(code, message));
+    }
+  }
 }

@@ -4,7 +4,6 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.ObjectKey;
-import dev.tenure.core.object.activation.Activation;
 import dev.tenure.core.object.activation.ActivationContext;
 import dev.tenure.core.object.activation.IncomingMove;
 import dev.tenure.core.object.activation.Locator;
@@ -20,7 +19,7 @@ import java.util.function.LongConsumer;
 
 /**
  * The target's side of {@link HandoverSender}. It accepts offers and prepares their states, which
- * an {@link Activation} then takes.
+ * an activation then takes.
  *
  * <p>Thread: the shard.
  */

@@ -15,9 +15,7 @@ import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.activation.ActivationContext;
-import dev.tenure.core.object.activation.Inheritances;
 import dev.tenure.core.object.activation.Locator;
-import dev.tenure.core.object.activation.SchemaRefusal;
 import dev.tenure.core.object.claim.ActivationConfig;
 import dev.tenure.core.object.claim.ClaimedObject;
 import dev.tenure.core.object.claim.HostContext;
@@ -28,6 +26,8 @@ import dev.tenure.core.object.claim.ResidentFactory;
 import dev.tenure.core.object.claim.ResidentObject;
 import dev.tenure.core.object.directory.ObjectDirectory;
 import dev.tenure.core.object.directory.OwnerSearch;
+import dev.tenure.core.object.directory.PlacementSelector;
+import dev.tenure.core.object.directory.SchemaRefusals.SchemaRefusal;
 import dev.tenure.core.object.lifecycle.LogDrainer;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.object.lifecycle.ObjectCommands;
@@ -99,7 +99,7 @@ public final class ObjectHost<R extends ResidentObject>
 
   private record Incarnation<R extends ResidentObject>(
       Ownership<R> ownership,
-      Inheritances inheritances,
+      ActivationContext<R> context,
       Locator<R> locator,
       Maintenance<R> maintenance,
       ObjectMover<R> mover,
@@ -181,8 +181,8 @@ public final class ObjectHost<R extends ResidentObject>
                 placement.isOnLocalDisk(member)
                     || hints.unreachable().contains(member.incarnation()));
     callback.accept(
-        target == null || hints.hopCount() >= Locator.MAX_HOP
-            ? Locator.createFailure(ErrorCode.UNAVAILABLE, "the node has no lease")
+        target == null || hints.hopCount() >= PlacementSelector.MAX_HOP
+            ? new Failed<>(ErrorCode.UNAVAILABLE, "the node has no lease")
             : new Remote<>(target, false));
     return Cancellable.NONE;
   }
@@ -251,7 +251,7 @@ public final class ObjectHost<R extends ResidentObject>
                     new BusyObject(
                         load.id().toString(), load.requestsPerSecond(), load.stateBytes()))
             .toList(),
-        current == null ? List.of() : current.locator().listSchemaRefusals());
+        current == null ? List.of() : current.context().schemaRefusals().listRefusals());
   }
 
   @Override
@@ -268,7 +268,7 @@ public final class ObjectHost<R extends ResidentObject>
     var incarnation =
         new Incarnation<>(
             ownership,
-            context.inheritances(),
+            context,
             locator,
             new Maintenance<>(ownership, mover),
             mover,
@@ -331,7 +331,7 @@ public final class ObjectHost<R extends ResidentObject>
   @Override
   public void finishInheritance(IncarnationId log, IncarnationId heir, Runnable onDone) {
     if (current != null && current.ownership().getLog().getIncarnation().equals(heir)) {
-      current.inheritances().finishInheritance(log, current.locator()::hasBacklog, onDone);
+      current.context().finishInheritance(log, onDone);
     }
   }
 

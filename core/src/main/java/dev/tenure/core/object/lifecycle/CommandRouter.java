@@ -10,12 +10,12 @@ import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.model.Pending;
-import dev.tenure.core.object.activation.Locator;
 import dev.tenure.core.object.claim.ClaimedObject;
 import dev.tenure.core.object.claim.HostContext;
 import dev.tenure.core.object.claim.ResidentObject;
 import dev.tenure.core.object.directory.ObjectDirectory;
 import dev.tenure.core.object.directory.ObjectDirectory.Hints;
+import dev.tenure.core.object.directory.PlacementSelector;
 import dev.tenure.core.object.lifecycle.ObjectCommand.Failed;
 import dev.tenure.core.object.lifecycle.ObjectCommand.Result;
 import dev.tenure.core.peer.IndirectCaller;
@@ -126,7 +126,7 @@ final class CommandRouter<R extends ResidentObject> {
                   object, command, deadlineNanos, callback.andThen(_ -> unregister.run()));
             }
             case ObjectDirectory.Failed<R>(HostError error) -> callback.accept(new Failed(error));
-            case ObjectDirectory.Remote<R> _ when hopCount >= Locator.MAX_HOP ->
+            case ObjectDirectory.Remote<R> _ when hopCount >= PlacementSelector.MAX_HOP ->
                 callback.accept(createMoved(id));
             case ObjectDirectory.Remote<R> remote ->
                 forward(

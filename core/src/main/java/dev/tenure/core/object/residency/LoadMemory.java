@@ -39,7 +39,7 @@ public final class LoadMemory {
   private final MemoryBudget budget;
   private final ObjectId objectId;
   private final MemoryPurpose purpose;
-  private HistoryStore store;
+  private final HistoryStore store;
   private Reservation reservation;
   private @Nullable Reservation smallLoadBuffers;
   private @Nullable Reservation headReservation;
@@ -67,10 +67,6 @@ public final class LoadMemory {
     this.purpose = purpose;
     this.store = store;
     this.reservation = new Reservation(budget, purpose);
-  }
-
-  public void setStore(HistoryStore newStore) {
-    store = newStore;
   }
 
   /** Makes builds fail with {@code UNREADABLE} instead of retrying a blob without end. */
