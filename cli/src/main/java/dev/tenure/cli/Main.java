@@ -36,6 +36,7 @@ import dev.tenure.harness.bench.BenchCommand;
 import dev.tenure.harness.bench.BenchMergeCommand;
 import dev.tenure.harness.fault.FaultRunCommand;
 import dev.tenure.harness.interfaces.InterfaceBenchCommand;
+import dev.tenure.harness.measure.CrashBenchCommand;
 import dev.tenure.harness.measure.DeployBenchCommand;
 import dev.tenure.harness.measure.LocalBenchCommand;
 import dev.tenure.harness.measure.OpenCommand;
@@ -151,6 +152,7 @@ public final class Main {
         OpenCommand.class,
         RestartBenchCommand.class,
         DeployBenchCommand.class,
+        CrashBenchCommand.class,
         RecordClassesCommand.class,
         InterfaceBenchCommand.class,
         FaultRunCommand.class);

@@ -8,6 +8,7 @@ import dev.tenure.emulator.s3.S3Request;
 import dev.tenure.emulator.s3.S3Response;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -24,6 +25,7 @@ final class RequestDispatcher {
 
   private final Backend backend;
   private final RequestStats stats = new RequestStats();
+  private final RequestTrace trace = new RequestTrace();
   private volatile FaultSet faults = new FaultSet("{}");
 
   RequestDispatcher(Backend backend) {
@@ -52,6 +54,7 @@ final class RequestDispatcher {
       connection.send(handleControl(request));
       return;
     }
+    Instant startTime = Instant.now();
     stats.recordRequest(request);
     Plan plan = faults.drawPlan(request);
     if (!connection.waitForUpload(request.body().length, plan.capacity())) {
@@ -62,7 +65,9 @@ final class RequestDispatcher {
     TimeUnit.NANOSECONDS.sleep(uploadNanos + plan.latencyNanos() / 2);
     Fault fault = plan.fault();
     if (fault == null) {
-      respond(request, backend.execute(request, plan.deviations()), plan, connection);
+      S3Response response = backend.execute(request, plan.deviations());
+      respond(request, response, plan, connection);
+      trace.recordRequest(request, startTime, response.body().length);
       return;
     }
     stats.recordFault(fault.field());
@@ -100,6 +105,13 @@ final class RequestDispatcher {
         stats.reset();
         return S3Response.createEmpty(204);
       }
+      case "PUT /_trace" -> {
+        trace.start();
+        return S3Response.createEmpty(204);
+      }
+      case "DELETE /_trace" -> {
+        return createJson(200, trace.stop());
+      }
       case "GET /_faults" -> {
         return createJson(200, faults.getJson());
       }
@@ -112,7 +124,8 @@ final class RequestDispatcher {
         }
       }
       default -> {
-        return createJsonError(404, "expected GET or PUT /_faults, or GET or DELETE /_stats");
+        return createJsonError(
+            404, "expected GET or PUT /_faults, GET or DELETE /_stats, or PUT or DELETE /_trace");
       }
     }
   }

@@ -66,6 +66,23 @@ final class EmulatorHttpTest {
   }
 
   @Test
+  void tracesTheRequestsBetweenStartAndStop() throws Exception {
+    send("PUT", "/bucket/before", "12345");
+    send("PUT", "/_trace", "");
+    send("GET", "/bucket/before", "");
+    // The connection's next request is read only after the GET has been recorded.
+    JsonNode requests =
+        JsonMapper.shared().readTree(send("DELETE", "/_trace", "").body()).get("requests");
+    send("GET", "/bucket/before", "");
+
+    assertThat(requests).hasSize(1);
+    assertThat(requests.at("/0/method").asString()).isEqualTo("GET");
+    assertThat(requests.at("/0/key").asString()).isEqualTo("before");
+    assertThat(requests.at("/0/bytesOut").asInt()).isEqualTo(5);
+    assertThat(send("DELETE", "/_trace", "").body()).contains("\"requests\":[]");
+  }
+
+  @Test
   void listsCommonPrefixesAndEscapesKeys() throws Exception {
     send("PUT", "/bucket/a/1", "");
     send("PUT", "/bucket/a/2", "");

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One board of a run: its participants, and the checks that span them.
@@ -16,6 +17,14 @@ import java.util.function.Consumer;
  * in phases in which no other thread changes what they read.
  */
 final class Board {
+  final FailoverTracker failover = new FailoverTracker();
+
+  /** The shapes' bytes that the set-up has written. */
+  long filledBytes;
+
+  /** Set before the first write, or never. It keeps about 40 bytes for each write. */
+  @Nullable WriteLedger ledger;
+
   private final String name;
   private final List<Participant> participants = new CopyOnWriteArrayList<>();
 
@@ -129,6 +138,7 @@ final class Board {
       if (!participant.belongsTo(context) || !participant.isSubscribed()) {
         continue;
       }
+      participant.recordSeenChanges();
       if (checker.getLastSeen().sequence() < lastSequence) {
         participant.reportViolation(
             "timeout: a subscriber is at %s, the last confirmed sequence is %d, isAttached=%b"
@@ -138,6 +148,9 @@ final class Board {
             "the changes through %s differ from the confirmed writes"
                 .formatted(checker.getLastSeen()));
       }
+    }
+    if (ledger != null && baseDigestKnown) {
+      ledger.checkReceived(name, context.statistics);
     }
   }
 

@@ -27,6 +27,8 @@ enum Counter {
   EPOCH_CHANGES("epochChanges"),
   /** Subscriptions that received the whole state again instead of the changes. */
   RESYNCHRONIZATIONS("resynchronizations"),
+  /** The keys and values of all received states. */
+  STATE_BYTES("stateBytes"),
   CHANGES_SEEN("changesSeen"),
   CURSORS_SEEN("cursorsSeen"),
   /** Visitors whose changes were compared with those of a resident. */

@@ -172,7 +172,13 @@ final class Generator {
           unsettled.removeIf(board -> board.isQuiescent(context));
           return unsettled.isEmpty();
         });
-    workload.getBoards().forEach(board -> board.checkSubscribers(context));
+    for (Board board : workload.getBoards()) {
+      board.checkSubscribers(context);
+      if (options.faultOffset != null && !board.getParticipants().isEmpty()) {
+        context.statistics.failovers.add(
+            board.failover.createResult(board.getName(), board.filledBytes));
+      }
+    }
   }
 
   private void readBack() {

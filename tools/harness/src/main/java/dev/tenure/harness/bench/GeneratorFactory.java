@@ -30,7 +30,7 @@ final class GeneratorFactory {
     List<Supplier<Generator>> plan =
         switch (options.profile) {
           case SIMPLE -> planSimpleGenerators();
-          case WHITEBOARD -> planWhiteboardGenerators(loadDuration);
+          case WHITEBOARD, MIXED -> planWhiteboardGenerators(loadDuration);
         };
     return IntStream.range(0, plan.size())
         .filter(index -> index % options.getProfileProcessCount() == options.processIndex)

@@ -66,6 +66,9 @@ public final class GeneratorProcesses implements AutoCloseable {
     if (options.trustedCertificate != null) {
       command.add("--trust=" + options.trustedCertificate);
     }
+    if (options.faultOffset != null) {
+      command.add("--fault-at=" + options.faultOffset.toMillis() + "ms");
+    }
     int processCount = options.getNeededProcessCount() + (options.hotEditorCount > 0 ? 1 : 0);
     command.add("--process-count=" + processCount);
     for (int index = 0; index < processCount; index++) {

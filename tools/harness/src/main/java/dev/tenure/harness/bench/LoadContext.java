@@ -142,6 +142,13 @@ final class LoadContext {
     measurementEndNanos = endNanos;
   }
 
+  /** Returns a negative number before the fault of {@code --fault-at}, and without one. */
+  long getMicrosSinceFault(long nanos) {
+    return options.faultOffset == null || measurementStartNanos == Long.MAX_VALUE
+        ? -1
+        : Math.floorDiv(nanos - measurementStartNanos - options.faultOffset.toNanos(), 1000);
+  }
+
   /** Returns the multiple of {@code --rate} that applies at {@code nanos}. */
   int getRateFactor(long nanos) {
     return isMeasured(nanos) ? options.surge.getFactorAt(nanos - measurementStartNanos) : 1;
@@ -180,6 +187,14 @@ final class LoadContext {
       }
       if (ownerLatencies != null) {
         ownerLatencies.recordValue(latencyMicros);
+      }
+      if (options.faultOffset != null) {
+        statistics
+            .getHistogram(
+                getMicrosSinceFault(nowNanos) < 0
+                    ? LoadStatistics.BEFORE_FAULT
+                    : LoadStatistics.AFTER_FAULT_PREFIX + board.failover.getOwner())
+            .recordValue(latencyMicros);
       }
       statistics
           .getLatenciesOfSecond((int) (offsetNanos / NANOS_PER_SECOND))

@@ -30,7 +30,11 @@ public final class LoadOptions {
 
   enum Profile {
     SIMPLE,
-    WHITEBOARD
+    WHITEBOARD,
+    /**
+     * {@link #WHITEBOARD} on boards of heavy-tailed sizes, whose clients join, reload and return.
+     */
+    MIXED
   }
 
   enum Pacing {
@@ -38,7 +42,7 @@ public final class LoadOptions {
     SLEEP
   }
 
-  @Option(names = "--profile", description = "simple (default) or whiteboard.")
+  @Option(names = "--profile", description = "simple (default), whiteboard or mixed.")
   Profile profile = Profile.SIMPLE;
 
   @Option(
@@ -56,7 +60,7 @@ public final class LoadOptions {
 
   @Option(
       names = "--boards",
-      description = "Live boards. Default: 1000 (simple), 667 per 2500 writes/s (whiteboard).")
+      description = "Live boards. Default: 1000 (simple), otherwise 667 per 2500 writes/s.")
   @Nullable Integer boardCount;
 
   @Option(
@@ -162,6 +166,12 @@ public final class LoadOptions {
   @Option(names = "--process-index", hidden = true, description = "This process among them.")
   int processIndex;
 
+  @Option(
+      names = "--fault-at",
+      hidden = true,
+      description = "The time of a fault, from the start of the measurement.")
+  @Nullable Duration faultOffset;
+
   @Mixin final Surge surge = new Surge();
 
   /** Returns options whose default profile is {@code whiteboard}. */
@@ -169,6 +179,11 @@ public final class LoadOptions {
     var options = new LoadOptions();
     options.profile = Profile.WHITEBOARD;
     return options;
+  }
+
+  /** Makes the report tell apart the answers before and after a fault at {@code offset}. */
+  public void setFaultOffset(Duration offset) {
+    faultOffset = offset;
   }
 
   public Surge getSurge() {
@@ -210,6 +225,12 @@ public final class LoadOptions {
         hotViewerCount + hotStalledViewerCount > 0 || hotRate != null ? 1 : 0);
     requireAtLeast("--hot-rate", getHotRate(), hotEditorCount > 0 ? 1 : 0);
     requireAtLeast("--max-shapes", maxShapeCount == null ? 1 : maxShapeCount, 1);
+    if (profile == Profile.MIXED && (boardPrefix != null || usesRelays)) {
+      throw new IllegalArgumentException("--profile mixed excludes --board-prefix and --relay");
+    }
+    if (faultOffset != null && hotEditorCount > 0) {
+      throw new IllegalArgumentException("a run with a timed fault excludes --hot-editors");
+    }
     if (trustedCertificate != null) {
       requireTlsSupport();
     }

@@ -79,7 +79,7 @@ public record LoadReport(
     }
   }
 
-  static void addPercentiles(ObjectNode json, Histogram histogram) {
+  public static void addPercentiles(ObjectNode json, Histogram histogram) {
     json.put("count", histogram.getTotalCount())
         .put("p50", toMillis(histogram.getValueAtPercentile(50)))
         .put("p99", toMillis(histogram.getValueAtPercentile(99)))

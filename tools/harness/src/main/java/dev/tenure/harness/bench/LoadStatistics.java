@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -26,6 +27,15 @@ public final class LoadStatistics {
 
   /** From the end of a participant's time offline until it has the missed changes. */
   static final String REJOIN = "rejoin";
+
+  /** From the closing of a participant's socket until a new client has the state. */
+  static final String RELOAD = "reload";
+
+  /** The confirmations that arrived before the fault of {@code --fault-at}. */
+  static final String BEFORE_FAULT = "beforeFault";
+
+  /** The prefix of the histogram of the later ones, by their board's owner before the fault. */
+  static final String AFTER_FAULT_PREFIX = "afterFault/";
 
   static final String SEND_LAG = "sendLag";
 
@@ -52,6 +62,7 @@ public final class LoadStatistics {
   final Map<Integer, Long> maxSendLagMicrosBySecond = new TreeMap<>();
   final Map<Integer, Long> maxReadLagMicrosBySecond = new TreeMap<>();
   final List<String> violationDescriptions = new ArrayList<>();
+  final List<BoardFailover> failovers = new ArrayList<>();
   SlowestWrite slowestWrite = new SlowestWrite(0, 0, "");
 
   LoadStatistics() {
@@ -65,11 +76,27 @@ public final class LoadStatistics {
    * ownerNames}.
    */
   public Histogram getLatenciesWithoutOwners(List<String> ownerNames) {
+    return sumHistograms(OWNER_PREFIX, owner -> !ownerNames.contains(owner));
+  }
+
+  public Histogram getLatenciesBeforeFault() {
+    return getHistogram(BEFORE_FAULT);
+  }
+
+  /** Returns the latencies of the boards whose owner before the fault matches {@code isOwner}. */
+  public Histogram getLatenciesAfterFault(Predicate<String> isOwner) {
+    return sumHistograms(AFTER_FAULT_PREFIX, isOwner);
+  }
+
+  public List<BoardFailover> getFailovers() {
+    return List.copyOf(failovers);
+  }
+
+  private Histogram sumHistograms(String prefix, Predicate<String> isOwner) {
     var sum = new Histogram(3);
     histograms.forEach(
         (name, histogram) -> {
-          if (name.startsWith(OWNER_PREFIX)
-              && !ownerNames.contains(name.substring(OWNER_PREFIX.length()))) {
+          if (name.startsWith(prefix) && isOwner.test(name.substring(prefix.length()))) {
             sum.add(histogram);
           }
         });
@@ -114,6 +141,7 @@ public final class LoadStatistics {
         (second, micros) -> maxSendLagMicrosBySecond.merge(second, micros, Math::max));
     other.maxReadLagMicrosBySecond.forEach(
         (second, micros) -> maxReadLagMicrosBySecond.merge(second, micros, Math::max));
+    failovers.addAll(other.failovers);
     other.violationDescriptions.forEach(this::addDescription);
     if (other.slowestWrite.latencyMicros() > slowestWrite.latencyMicros()) {
       slowestWrite = other.slowestWrite;

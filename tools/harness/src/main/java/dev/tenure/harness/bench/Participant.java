@@ -28,12 +28,12 @@ final class Participant implements SessionListener {
   /** A shape that this participant may still move or delete, with its share of the digest. */
   record OwnShape(long id, long hash) {}
 
-  private record PendingWrite(long scheduledNanos, long contentHash) {}
+  private record PendingWrite(long scheduledNanos, long contentHash, long digestChange) {}
 
   private final LoadContext context;
   private final Board board;
   private final boolean subscribes;
-  private final SessionDriver driver;
+  private SessionDriver driver;
   private final AnswerChecker checker = new AnswerChecker(this::reportViolation);
   private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
   private final Consumer<CallResult> resultHandler = this::handleResult;
@@ -42,11 +42,15 @@ final class Participant implements SessionListener {
   private @Nullable Histogram ownerLatencies;
   private @Nullable OwnShape lastShape;
   private long digestChange;
+  private long sentDigestChange;
+  private long recordedSequence;
+  private long recordedSeenSum;
   private long sentCount;
   private boolean failed;
   private boolean wasRefused;
   private boolean writable = true;
   private boolean offline;
+  private boolean isReloading;
   private long liveSinceNanos = Long.MAX_VALUE;
 
   /** {@code onReady} runs once: when attached and, if subscribed, synced; or on failure. */
@@ -56,14 +60,17 @@ final class Participant implements SessionListener {
     this.subscribes = subscribes;
     this.onReady = onReady;
     this.authorId = context.createShapeId();
+    this.driver = createDriver();
+    context.openParticipants.add(this);
+    driver.start();
+  }
+
+  private SessionDriver createDriver() {
     String target =
         ObjectUris.buildPath(new ObjectId(BoardMessages.TYPE, board.getName()))
             + (subscribes ? "" : BoardMessages.WITHOUT_SUBSCRIPTION);
-    this.driver =
-        new SessionDriver(
-            context.eventLoop, context.createTransportOptions(board), target, this, false);
-    context.openParticipants.add(this);
-    driver.start();
+    return new SessionDriver(
+        context.eventLoop, context.createTransportOptions(board), target, this, false);
   }
 
   byte[] createPayload(byte operation, long shapeId, int bodyLength, long scheduledNanos) {
@@ -79,8 +86,9 @@ final class Participant implements SessionListener {
   /** Puts a new body under the id of {@code old}, and returns the result. */
   OwnShape replaceShape(OwnShape old, int bodyLength, long scheduledNanos) {
     byte[] payload = createPayload(BoardMessages.PUT_SHAPE, old.id(), bodyLength, scheduledNanos);
-    long hash = send(payload, old.id(), scheduledNanos);
+    long hash = ShapePayloads.hashBody(payload, old.id());
     changeDigest(hash - old.hash());
+    sendPayload(payload, Digests.hashOperation(payload[0], hash), scheduledNanos);
     return new OwnShape(old.id(), hash);
   }
 
@@ -99,11 +107,10 @@ final class Participant implements SessionListener {
     return true;
   }
 
-  /** Sends a write and returns the hash of its body. The caller updates the digest. */
-  long send(byte[] payload, long shapeId, long scheduledNanos) {
+  /** Sends a write, whose effect the caller has passed to {@link #changeDigest}. */
+  void send(byte[] payload, long shapeId, long scheduledNanos) {
     long bodyHash = ShapePayloads.hashBody(payload, shapeId);
     sendPayload(payload, Digests.hashOperation(payload[0], bodyHash), scheduledNanos);
-    return bodyHash;
   }
 
   /** Puts {@code shapeCount} new shapes in one write. */
@@ -129,8 +136,30 @@ final class Participant implements SessionListener {
     driver.reconnect(offlineMillis);
   }
 
+  /** Continues as a new client without a copy of the board, as a reloaded page does. */
+  void reload() {
+    offline = true;
+    isReloading = true;
+    liveSinceNanos = System.nanoTime();
+    driver.close();
+    driver = createDriver();
+    driver.start();
+  }
+
+  /** Passes the changes since the last state or call to the board's ledger. */
+  void recordSeenChanges() {
+    long sequence = checker.getLastSeen().sequence();
+    if (board.ledger != null && sequence > recordedSequence) {
+      board.ledger.addChanges(recordedSequence, sequence, checker.getSeenSum() - recordedSeenSum);
+      recordedSequence = sequence;
+      recordedSeenSum = checker.getSeenSum();
+    }
+  }
+
   private void sendPayload(byte[] payload, long contentHash, long scheduledNanos) {
-    pendingWrites.add(new PendingWrite(scheduledNanos, contentHash));
+    pendingWrites.add(
+        new PendingWrite(scheduledNanos, contentHash, digestChange - sentDigestChange));
+    sentDigestChange = digestChange;
     sentCount++;
     if (context.isMeasured(scheduledNanos)) {
       context.statistics.add(Counter.PAYLOAD_BYTES, payload.length);
@@ -145,7 +174,7 @@ final class Participant implements SessionListener {
     driver.getSession().sendEphemeral(BoardMessages.CURSOR_CHANNEL, coordinates);
   }
 
-  /** Adds the effect of a sent write to the board's expected state. */
+  /** Adds the effect of the next write to the board's expected state. */
   void changeDigest(long difference) {
     digestChange += difference;
   }
@@ -169,6 +198,7 @@ final class Participant implements SessionListener {
   }
 
   void close() {
+    recordSeenChanges();
     context.openParticipants.remove(this);
     driver.close();
   }
@@ -227,6 +257,7 @@ final class Participant implements SessionListener {
       case ServerFrame.Retry _ -> context.statistics.increment(Counter.RETRIES);
       case ServerFrame.Welcome welcome -> {
         checker.restartChanges();
+        board.failover.recordWelcome(context, welcome);
         if (ownerLatencies == null) {
           recordFirstOwner(welcome);
         }
@@ -234,13 +265,8 @@ final class Participant implements SessionListener {
           reportReady();
         }
       }
-      case ServerFrame.State piece when piece.prefix().equals(BoardMessages.SHAPE_PREFIX) -> {
-        context.progressCount++;
-        checker.addState(piece);
-        if (piece.last() && checker.isResynchronized()) {
-          context.statistics.increment(Counter.RESYNCHRONIZATIONS);
-        }
-      }
+      case ServerFrame.State piece when piece.prefix().equals(BoardMessages.SHAPE_PREFIX) ->
+          handleState(piece);
       case ServerFrame.Synced synced when synced.prefix().equals(BoardMessages.SHAPE_PREFIX) ->
           handleSynced();
       default -> {}
@@ -287,14 +313,35 @@ final class Participant implements SessionListener {
     }
   }
 
+  private void handleState(ServerFrame.State piece) {
+    context.progressCount++;
+    recordSeenChanges();
+    checker.addState(piece);
+    for (ServerFrame.Entry entry : piece.entries()) {
+      context.statistics.add(Counter.STATE_BYTES, entry.key().length() + entry.value().length);
+    }
+    if (!piece.last()) {
+      return;
+    }
+    recordedSequence = piece.position().sequence();
+    if (board.ledger != null) {
+      board.ledger.addState(recordedSequence, checker.getStateDigest());
+    }
+    if (checker.isResynchronized() && !isReloading) {
+      context.statistics.increment(Counter.RESYNCHRONIZATIONS);
+    }
+  }
+
   private void handleSynced() {
     if (offline) {
-      context.recordLatency(LoadStatistics.REJOIN, liveSinceNanos);
+      context.recordLatency(
+          isReloading ? LoadStatistics.RELOAD : LoadStatistics.REJOIN, liveSinceNanos);
     }
     if (offline || !isReady()) {
       liveSinceNanos = System.nanoTime();
     }
     offline = false;
+    isReloading = false;
     reportReady();
   }
 
@@ -328,6 +375,13 @@ final class Participant implements SessionListener {
           context.recordEpochChange(write.scheduledNanos());
         }
         checker.addConfirmation(position, write.contentHash());
+        board.failover.recordConfirmation(context, write.scheduledNanos());
+        if (board.ledger != null) {
+          board.ledger.addWrite(
+              position.sequence(),
+              write.digestChange(),
+              Digests.hashWrite(position, write.contentHash()));
+        }
       }
       case CallResult.Rejected(Position _, HostError error) -> {
         failed = true;

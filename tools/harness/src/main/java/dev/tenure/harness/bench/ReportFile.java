@@ -18,7 +18,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** A report as a JSON file with its full histograms, so that runs can be merged without loss. */
 final class ReportFile {
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   private ReportFile() {}
 
@@ -85,6 +85,7 @@ final class ReportFile {
     encodeLags(json.putObject("maxSendLagMicros"), statistics.maxSendLagMicrosBySecond);
     encodeLags(json.putObject("maxReadLagMicros"), statistics.maxReadLagMicrosBySecond);
     statistics.violationDescriptions.forEach(json.putArray("violationDescriptions")::add);
+    json.set("failovers", JsonMapper.shared().valueToTree(statistics.failovers));
     json.putObject("slowestWrite")
         .put("latencyMicros", statistics.slowestWrite.latencyMicros())
         .put("scheduledMillis", statistics.slowestWrite.scheduledMillis())
@@ -106,6 +107,9 @@ final class ReportFile {
     decodeLags(json.required("maxReadLagMicros"), statistics.maxReadLagMicrosBySecond);
     for (JsonNode description : json.required("violationDescriptions")) {
       statistics.violationDescriptions.add(description.asString());
+    }
+    for (JsonNode failover : json.required("failovers")) {
+      statistics.failovers.add(JsonMapper.shared().treeToValue(failover, BoardFailover.class));
     }
     JsonNode slowest = json.required("slowestWrite");
     statistics.slowestWrite =

@@ -36,6 +36,17 @@ public final class LocalEmulator extends ServerProcess {
         .readTree(LoopbackHttp.sendExpectingSuccess("GET", getReadinessUrl(), ""));
   }
 
+  public void startTrace() {
+    LoopbackHttp.sendExpectingSuccess("PUT", getEndpoint().resolve("/_trace"), "");
+  }
+
+  /** Returns the requests that were answered since {@link #startTrace}. */
+  public JsonNode stopTrace() {
+    return JsonMapper.shared()
+        .readTree(
+            LoopbackHttp.sendExpectingSuccess("DELETE", getEndpoint().resolve("/_trace"), ""));
+  }
+
   @Override
   ProcessBuilder createProcessBuilder() {
     var arguments = new ArrayList<>(List.of("emulator", "--listen", "127.0.0.1:" + port));

@@ -24,13 +24,18 @@ record StageHistograms(Map<String, NavigableMap<Double, Double>> countsByStage) 
     var countsByStage = new TreeMap<String, NavigableMap<Double, Double>>();
     Matcher line = BUCKET_LINE.matcher(metrics);
     while (line.find()) {
-      String stage = line.group(1) + LABEL.matcher(line.group(2) + line.group(4)).replaceAll("/$1");
+      String stage = line.group(1) + formatLabels(line.group(2) + line.group(4));
       double bound = Double.parseDouble(line.group(3).replace("+Inf", "Infinity"));
       countsByStage
           .computeIfAbsent(stage, _ -> new TreeMap<>())
           .put(bound, Double.parseDouble(line.group(5)));
     }
     return new StageHistograms(countsByStage);
+  }
+
+  /** Turns {@code a="x",b="y"} into {@code /x/y}. */
+  static String formatLabels(String labels) {
+    return LABEL.matcher(labels).replaceAll("/$1");
   }
 
   /**

@@ -42,8 +42,8 @@ record ThreadUsage(Map<Path, ThreadSample> threads) {
         (name, total) -> {
           if (total.runNanos() / 1e9 / seconds >= MIN_REPORTED_CORES) {
             json.putObject(name)
-                .put("cores", total.runNanos() / 1e9 / seconds)
-                .put("waitingCores", total.waitNanos() / 1e9 / seconds)
+                .put("cores", Math.rint(total.runNanos() / 1e6 / seconds) / 1000)
+                .put("waitingCores", Math.rint(total.waitNanos() / 1e6 / seconds) / 1000)
                 .put("wakeUpsPerSecond", Math.round(total.wakeUpCount() / seconds));
           }
         });

@@ -62,6 +62,14 @@ class LoadRunTest {
   }
 
   @Test
+  void comparesTheChangesOfTheMixedProfileWithItsLedger() {
+    LoadOptions options = createOptions(LoadOptions.Profile.MIXED);
+
+    assertThat(runLoad(options, Defect.ALTERS_CHANGE_OF_VISITOR).statistics().violationDescriptions)
+        .anyMatch(text -> text.contains("the changes after sequence"));
+  }
+
+  @Test
   void sendsAnAuthorsCursorInTheMessageOfItsWrite() {
     try (var server = new FakeBoardServer(Defect.NONE, 1)) {
       LoadOptions options = createOptions(LoadOptions.Profile.WHITEBOARD);
