@@ -8,9 +8,9 @@ import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Makes the JVM's optimizing compiler yield to the node's threads, as background work does. In a
- * recovery it otherwise takes a third of the CPU, for code that is ready only afterwards. It keeps
- * any idle core. See journal/decisions/starting-under-load.md.
+ * Makes the JVM's optimizing compiler yield to all of the node's threads. In a recovery it
+ * otherwise takes a third of the CPU, for code that is ready only afterwards. It keeps any idle
+ * core. See journal/decisions/starting-under-load.md.
  *
  * <p>Thread: one of its own, because the JVM adds compiler threads as their queue grows.
  */
@@ -37,7 +37,7 @@ public final class CompilerPriority {
         Objects.requireNonNullElse(new File("/proc/self/task").listFiles(), new File[0])) {
       try {
         if (Files.readString(task.toPath().resolve("comm")).startsWith("C2 Compiler")) {
-          ThreadClass.BACKGROUND.applyToThread(Long.parseLong(task.getName()));
+          ThreadClass.IDLE.applyToThread(Long.parseLong(task.getName()));
         }
       } catch (IOException _) {
         // The thread has ended.

@@ -18,14 +18,17 @@ import org.slf4j.LoggerFactory;
 /**
  * Tells the Linux scheduler which threads are on the write path. Without it, a thread that wakes on
  * a busy core waits out the running thread's slice of about 3 ms; see
- * journal/decisions/write-path.md. Neither class needs a privilege, and other systems ignore both.
+ * journal/decisions/write-path.md. No class needs a privilege, and other systems ignore them.
  */
 public enum ThreadClass {
   /** Asks for the shortest slice, with which it preempts on waking (Linux 6.12 and later). */
   LATENCY_CRITICAL(0, 100_000),
 
   /** Compression and uploads: it keeps a share of a busy core, but yields to the write path. */
-  BACKGROUND(5, 0);
+  BACKGROUND(5, 0),
+
+  /** Gets under 2% of a busy core. The kernel caps the resulting nice value at 19. */
+  IDLE(19, 0);
 
   private static final int SCHED_ATTR_BYTES = 48;
   private static final int SCHED_FLAG_RESET_ON_FORK = 1;
