@@ -4,6 +4,7 @@ import { createServer, type ServerResponse } from 'node:http';
 import type { AddressInfo } from 'node:net';
 import { join } from 'node:path';
 import { setTimeout } from 'node:timers/promises';
+import { gzipSync } from 'node:zlib';
 import { afterAll, beforeAll, describe, expect, test } from 'vitest';
 import { DevCluster } from '../../tools/e2e/src/test/typescript/dev-cluster.js';
 import { PlainClient } from './plain-client.js';
@@ -127,6 +128,15 @@ const SCENARIO_RESULTS: Record<string, unknown> = {
     containing('TypeError: Too many redirects'),
   ],
   waitForLongTimers: [false, 'Error: aborted'],
+  fetchUnusualResponses: [
+    '999 ok',
+    ...Array<string>(4).fill('200 ok'),
+    '204 ',
+    ...Array<string>(3).fill('200 GET '),
+    '200 DELETE body',
+    '200 text',
+  ],
+  failFetch: ['Error: aborted', containing('TimeoutError'), true],
   disposeResult: { key: 1 },
   setAlarmOfField: 'fired',
   setEventTimeout: [null, 500],
@@ -170,12 +180,34 @@ const SCENARIO_RESULTS: Record<string, unknown> = {
   streamFetch: ['first', 'second'],
 };
 
+function formatResponse(head: string, body: Buffer = Buffer.from('ok'), length = body.length) {
+  const text = `HTTP/1.1 ${head}\r\nconnection: close\r\ncontent-length: ${length}\r\n\r\n`;
+  return Buffer.concat([Buffer.from(text), body]);
+}
+
+const RAW_RESPONSES: Record<string, Buffer> = {
+  '/raw/status': formatResponse('999 Denied'),
+  '/raw/reason': formatResponse('200 Принято'),
+  '/raw/header': formatResponse(`200 OK\r\nx-large: ${'a'.repeat(40_000)}`),
+  '/raw/continue': formatResponse('100 Continue\r\n\r\nHTTP/1.1 200 OK'),
+  '/raw/gzip': formatResponse('200 OK\r\ncontent-encoding: gzip', gzipSync('ok')),
+  '/raw/empty': formatResponse('204 No Content\r\ncontent-encoding: gzip', Buffer.of()),
+  '/raw/redirect': formatResponse('302 Found\r\nlocation: /echo'),
+  '/raw/short': formatResponse('200 OK', Buffer.from('ok'), 3),
+};
+
 let streamingResponse: ServerResponse | undefined;
 const origin = createServer((request, response) => {
-  if (request.url === '/stream') {
+  const rawResponse = RAW_RESPONSES[request.url ?? ''];
+  if (rawResponse !== undefined) {
+    request.socket.end(rawResponse);
+  } else if (request.url === '/echo') {
+    response.write(`${request.method ?? ''} ${request.headers.authorization ?? ''}`);
+    request.pipe(response);
+  } else if (request.url === '/stream') {
     streamingResponse = response;
     request.pipe(response, { end: false });
-  } else {
+  } else if (request.url !== '/silent') {
     streamingResponse?.end('second');
     response.end();
   }

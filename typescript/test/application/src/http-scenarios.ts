@@ -74,3 +74,38 @@ export const waitForLongTimers: Scenario = async () => {
   controller.abort(new Error('aborted'));
   return [signal.aborted, await outcome];
 };
+
+export const fetchUnusualResponses: Scenario = async (_ctx, _env, origin) => {
+  const describeResponse = async (url: string, init?: RequestInit) => {
+    const response = await fetch(url, init);
+    return `${response.status} ${await response.text()}`;
+  };
+  const results = [];
+  for (const name of ['status', 'reason', 'header', 'continue', 'gzip', 'empty', 'redirect']) {
+    results.push(await describeResponse(`${origin}/raw/${name}`));
+  }
+  return [
+    ...results,
+    await describeResponse(`${origin.replace('//', '//user:password@')}/echo`),
+    await describeResponse(`${origin}/echo`, { headers: { upgrade: 'h2c' } }),
+    await describeResponse(`${origin}/echo`, { method: 'DELETE', body: 'body' }),
+    await describeResponse('data:,text'),
+  ];
+};
+
+export const failFetch: Scenario = async (_ctx, _env, origin) => {
+  const controller = new AbortController();
+  const stalled = await fetch(`${origin}/stream`, {
+    method: 'POST',
+    body: 'first',
+    signal: controller.signal,
+  });
+  const reading = captureError(() => stalled.text());
+  controller.abort(new Error('aborted'));
+  const truncation = await captureError(async () => (await fetch(`${origin}/raw/short`)).text());
+  return [
+    await reading,
+    await captureError(() => fetch(`${origin}/silent`, { signal: AbortSignal.timeout(20) })),
+    truncation !== 'no error',
+  ];
+};
