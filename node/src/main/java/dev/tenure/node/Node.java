@@ -37,7 +37,7 @@ import dev.tenure.node.config.NodeConfig;
 import dev.tenure.node.gateway.Gateway;
 import dev.tenure.node.gateway.SocketHints;
 import dev.tenure.node.heap.MemoryMonitor;
-import dev.tenure.node.loop.CompilerPriority;
+import dev.tenure.node.loop.CompilerThrottle;
 import dev.tenure.node.probe.BucketOrigin;
 import dev.tenure.node.script.Bundle;
 import dev.tenure.node.script.ScriptApplication;
@@ -228,7 +228,7 @@ public final class Node implements AdminBackend {
                 gateway.beginHolding();
               }
               if (result == TakeoverCheck.Result.LOG_OPEN) {
-                CompilerPriority.startLowering();
+                CompilerThrottle.start();
               }
             });
     holdDecision

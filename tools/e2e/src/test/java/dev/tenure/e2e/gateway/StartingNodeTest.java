@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Position;
 import dev.tenure.harness.cluster.ClusterOptions;
+import dev.tenure.harness.cluster.CommandResult;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
 import dev.tenure.harness.cluster.Polling;
@@ -38,6 +39,10 @@ final class StartingNodeTest {
       killNodeWithSocket(node);
       startWithoutLeaseWrites(cluster, node);
       Polling.waitUntil("the node holds sockets", TIMEOUT, () -> requestUpgrade(node) == 101);
+      Polling.waitUntil(
+          "threads wait for the quick compiler",
+          TIMEOUT,
+          () -> readCompilerDirectives(node).contains("BackgroundCompilation:false"));
 
       try (RawConnection own = RawConnection.openWebSocket(node, TARGET, RawConnection.FRAMED);
           RawConnection minimal = RawConnection.openSession(node, TARGET, "");
@@ -239,6 +244,13 @@ final class StartingNodeTest {
             .formatted(keyPrefix, node.getName());
     cluster.getEmulator().setFaults(faults);
     node.start();
+  }
+
+  private static String readCompilerDirectives(LocalNode node) {
+    String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+    return CommandResult.run(
+            new ProcessBuilder(jcmd, Long.toString(node.getPid()), "Compiler.directives_print"))
+        .output();
   }
 
   /** Returns the highest of the threads whose names start with {@code prefix}. */
