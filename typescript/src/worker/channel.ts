@@ -1,7 +1,7 @@
 import type { Socket } from 'node:net';
-import { setImmediate } from 'node:timers';
 import { MAX_FRAME_BYTES } from './limits.js';
 import type { Bytes, Commit, HostMessage, WithBody, WorkerMessage } from './protocol.js';
+import { runAfterTasks } from './task-scheduler.js';
 
 const LENGTH_BYTES = 4;
 const FLUSH_BYTES = 256 << 10;
@@ -26,7 +26,7 @@ export class FrameBlob {
 
 /**
  * Exchanges frames with the node: `u32 restLength, u32 jsonLength, JSON array of messages, blob`.
- * The messages of one iteration of the event loop share a frame.
+ * The messages of one round of tasks share a frame.
  */
 export class Channel {
   readonly #socket: Socket;
@@ -73,6 +73,7 @@ export class Channel {
       principal,
       autoResponseMillis: commit.autoResponseMillis,
       failureCount: commit.failureCount,
+      hasLongTasks: commit.hasLongTasks,
       ops: ops.map((operation) =>
         operation.map((field) => (field instanceof Uint8Array ? this.#addBytes(field) : field)),
       ),
@@ -114,7 +115,7 @@ export class Channel {
       this.#flush();
     } else if (!this.#isFlushScheduled) {
       this.#isFlushScheduled = true;
-      setImmediate(() => {
+      runAfterTasks(() => {
         this.#isFlushScheduled = false;
         this.#flush();
       });

@@ -1,15 +1,15 @@
 import { AsyncLocalStorage, AsyncResource } from 'node:async_hooks';
-import { clearTimeout, setImmediate, setTimeout } from 'node:timers';
+import { clearTimeout, setTimeout } from 'node:timers';
 import { Section, type Context, type Origin, type Task } from './section.js';
+import { runOutsideObject, scheduleTasks, type TaskSource } from './task-scheduler.js';
 import { reportUncaught } from './uncaught.js';
 
 const SECTION_TIMEOUT_MILLIS = 30_000;
 /** How long a section holds back code that it may be awaiting. */
 const GRACE_MILLIS = 250;
-/** The most tasks of one object in an iteration of the event loop. */
-const MAX_SCHEDULED_COUNT = 256;
 
 export const ANONYMOUS_NAME = 'anonymous';
+export { runOutsideObject };
 
 /** The object behind a gate. */
 export interface GateOwner {
@@ -19,7 +19,7 @@ export interface GateOwner {
   suspendTask(): void;
   resumeTask(): void;
   /** Runs after a task and its microtasks, before any other macrotask. */
-  finishTask(): void;
+  finishTask(taskMillis: number): void;
   /** Prevents hibernation until the result is called. `cancel` runs if the instance ends first. */
   retain(cancel?: () => void): () => void;
   /** Resolves, outside the gate, once every write so far is durable. */
@@ -29,8 +29,6 @@ export interface GateOwner {
 }
 
 const currentContext = new AsyncLocalStorage<Context | undefined>();
-/** Has no value of any `AsyncLocalStorage`, including those of the application. */
-const emptyScope = new AsyncResource('InputGate');
 
 /** Returns undefined in the entry handler and at the top level of a module. */
 export function getCurrentContext(): Context | undefined {
@@ -43,11 +41,6 @@ export function getCurrentSection(): Section | undefined {
 
 export function runInContext(context: Context, action: () => void): void {
   currentContext.run(context, action);
-}
-
-/** Node's own timers and sockets that `action` creates do not belong to the current object. */
-export function runOutsideObject<Value>(action: () => Value): Value {
-  return emptyScope.runInAsyncScope(action);
 }
 
 /** Starts I/O, and delivers its outcome through the current object's gate, if there is one. */
@@ -93,7 +86,7 @@ export function runComputation<Value>(start: () => Promise<Value>): Promise<Valu
  * Invariants: the open sections form a chain, and only tasks of the innermost one start. While
  * computations are pending, only their completions start.
  */
-export class InputGate {
+export class InputGate implements TaskSource {
   readonly owner: GateOwner;
   readonly #root = new Section(this, 'root');
   #innermost = this.#root;
@@ -109,7 +102,6 @@ export class InputGate {
   #enteredSection: Section | undefined;
   #computationCount = 0;
   readonly #completedComputations: Task[] = [];
-  #scheduledCount = 0;
   #isPaused = false;
   #isClosed = false;
 
@@ -336,7 +328,7 @@ export class InputGate {
     }
     this.#enterTask(context);
     // Node runs this tick when the microtasks are drained.
-    runOutsideObject(() => queueMicrotask(() => process.nextTick(this.#finishTask)));
+    runOutsideObject(() => queueMicrotask(() => process.nextTick(() => this.finishTask(0))));
   }
 
   #enterTask(context: Context): void {
@@ -433,22 +425,17 @@ export class InputGate {
   }
 
   #scheduleTasks(): void {
-    const [queue] = this.#findRunnableTask() ?? [[]];
-    const maxCount = queue === this.#innermost.tasks ? MAX_SCHEDULED_COUNT : 1;
-    while (this.#scheduledCount < Math.min(queue.length, maxCount)) {
-      this.#scheduledCount++;
-      runOutsideObject(this.#scheduleImmediates);
+    if (this.countRunnableTasks() > 0) {
+      scheduleTasks(this);
     }
   }
 
-  /** Node drains the microtasks between two immediates, and runs nothing else between them. */
-  readonly #scheduleImmediates = (): void => {
-    setImmediate(this.#startNextTask);
-    setImmediate(this.#finishTask);
-  };
+  countRunnableTasks(): number {
+    const queue = this.#findRunnableTask()?.[0];
+    return queue === this.#innermost.tasks ? queue.length : Number(queue !== undefined);
+  }
 
-  readonly #startNextTask = (): void => {
-    this.#scheduledCount--;
+  startNextTask(): void {
     const [queue, index = 0] = this.#findRunnableTask() ?? [];
     const task = index === 0 ? queue?.shift() : queue?.splice(index, 1)[0];
     if (task === undefined) {
@@ -465,9 +452,9 @@ export class InputGate {
     } catch (error) {
       reportUncaught('Uncaught', error, this.owner);
     }
-  };
+  }
 
-  readonly #finishTask = (): void => {
+  finishTask(taskMillis: number): void {
     const [running, handlerSection] = [this.#running, this.#handlerSection];
     if (running === undefined) {
       return;
@@ -499,8 +486,8 @@ export class InputGate {
           awaitsComputation || handlerSection.priorityTasks.length > 0;
         this.#closeSection(handlerSection);
       }
-      this.owner.finishTask();
+      this.owner.finishTask(taskMillis);
     }
     this.#scheduleTasks();
-  };
+  }
 }
