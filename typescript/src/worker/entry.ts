@@ -1,6 +1,8 @@
 /** The application's code that runs outside any object, on the node that accepted the client. */
 import { describeError } from './conversions.js';
 import { trackEntryWork } from './entry-work.js';
+import { logError } from './error-log.js';
+import { findRetryAfterSeconds } from './invocation-error.js';
 import { checkSize, MAX_CLAIM_NAME_BYTES } from './limits.js';
 import { env, waitUntil } from './modules/cloudflare-workers.js';
 import { RefusedError } from './modules/tenure-objects.js';
@@ -36,7 +38,11 @@ function describeClosedUpgrade({ queue }: SocketState): ClosedUpgrade {
     const reason = 'only an object can keep a WebSocket open or send binary messages';
     return { messages: [], code: INTERNAL_ERROR_CLOSURE, reason };
   }
-  return { messages, code: close[1], reason: close[2] };
+  return {
+    messages: messages.map((text) => text.toWellFormed()),
+    code: close[1],
+    reason: close[2],
+  };
 }
 
 /** `defaultExport` is an object with `fetch`, or a subclass of `WorkerEntrypoint`. */
@@ -59,10 +65,19 @@ export async function serveEntry(
       : new Response('Not found', { status: 404 });
     return await bufferResponse(response, describeClosedUpgrade);
   } catch (error) {
-    reportUncaught('Uncaught in fetch():', error, undefined);
-    const response = new Response('Internal Server Error', { status: 500 });
-    return bufferResponse(response, describeClosedUpgrade);
+    return bufferResponse(handleEntryError(error), describeClosedUpgrade);
   }
+}
+
+function handleEntryError(error: unknown): Response {
+  const retryAfterSeconds = findRetryAfterSeconds(error);
+  if (retryAfterSeconds === undefined) {
+    reportUncaught('Uncaught in fetch():', error, undefined);
+    return new Response('Internal Server Error', { status: 500 });
+  }
+  logError('Answering 503, because a stub has failed:', describeError(error));
+  const headers = { 'retry-after': String(retryAfterSeconds) };
+  return new Response('Service Unavailable', { status: 503, headers });
 }
 
 /** Asks the static `authorize` method of `objectClass`. Anything but a principal refuses. */
@@ -108,7 +123,7 @@ export async function authorizeClient(
       const code = error.code === 'unauthorized' ? error.code : 'forbidden';
       return { failure: { code, message: describeError(error) } };
     }
-    console.error('Uncaught in authorize():', error);
+    logError('Uncaught in authorize():', error);
     return { failure: { code: 'internal_error', message: 'the access rule failed' } };
   }
 }

@@ -63,6 +63,7 @@ export interface Failure {
   message: string;
   isUnknown?: boolean;
   isRetryable?: boolean;
+  retryAfterMillis?: number;
 }
 
 export interface ObjectAddress {
@@ -113,6 +114,8 @@ export interface ActivateMessage extends ObjectAddress {
   maxStateBytes?: number;
   /** The size of the commits that may be on their way to the log. */
   windowBytes?: number;
+  /** Whether the node knows the operation `publish`. */
+  canPublish?: boolean;
 }
 
 export interface AuthorizeMessage extends ObjectAddress {
@@ -147,6 +150,8 @@ export type Operation =
   | ['setAlarm', timeMillis: number]
   | ['deleteAlarm']
   | ['send', socketIds: number | number[], data: Uint8Array | string]
+  /** To every plain socket of the instance. */
+  | ['publish', exceptSocketId: number | null, data: Uint8Array | string]
   /** The node fetches its content with `read`. */
   | ['sendLarge', socketId: number, byteCount: number, isText: boolean]
   | ['close', socketId: number, code: number, reason: string]
@@ -158,6 +163,8 @@ export type Operation =
   | ['listSockets', tag: string | null]
   | ['deliver', type: string, name: string, payload: Uint8Array]
   | ['deleteObject'];
+
+export type MessageOperation = Extract<Operation, { 0: 'send' | 'publish' }>;
 
 export interface Result {
   event: number;
@@ -176,6 +183,8 @@ export interface Commit {
   autoResponseMillis?: number;
   /** The exceptions of handlers that no result reports. */
   failureCount?: number;
+  /** Asks the node for another worker, because the instance keeps delaying its neighbours. */
+  hasLongTasks?: true;
   ops: Operation[];
   results: Result[];
   wantsRelease: boolean;

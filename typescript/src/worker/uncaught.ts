@@ -1,4 +1,5 @@
 /** Logs and counts the exceptions that no handler's result reports. */
+import { logError } from './error-log.js';
 import type { GateOwner } from './input-gate.js';
 import { RefusedError } from './refused-error.js';
 
@@ -10,7 +11,7 @@ export function setEntryFailureListener(listener: () => void): void {
 
 /** @param owner the object whose code has thrown, or undefined for the entry */
 export function reportUncaught(label: string, error: unknown, owner: GateOwner | undefined): void {
-  console.error(label, error);
+  logError(label, error);
   if (owner === undefined) {
     recordEntryFailure?.();
   } else if (!(error instanceof RefusedError)) {

@@ -4,6 +4,7 @@ import { Channel, type FrameBlob } from './channel.js';
 import { drainEntryWork } from './entry-work.js';
 import { authorizeClient, serveEntry } from './entry.js';
 import { getCurrentSection } from './input-gate.js';
+import { createInvocationError } from './invocation-error.js';
 import { startMemoryGuard } from './memory-guard.js';
 import { env } from './modules/cloudflare-workers.js';
 import { Instance, type ObjectClass } from './objects/instance.js';
@@ -12,7 +13,6 @@ import type {
   BufferedRequest,
   BufferedResponse,
   Bytes,
-  Failure,
   HostMessage,
   ObjectAddress,
   StartMessage,
@@ -29,16 +29,6 @@ type ApplicationModule = Record<string, unknown>;
 interface Invocation {
   resolve(response: BufferedResponse): void;
   reject(error: Error): void;
-}
-
-/** Has the properties by which Cloudflare's programs decide on a retry. */
-function createInvocationError({ code, message, isRetryable = false }: Failure): Error {
-  return Object.assign(new Error(message), {
-    code,
-    remote: code === 'handler_failed',
-    retryable: isRetryable,
-    overloaded: code === 'overloaded',
-  });
 }
 
 /** The pages, which are adjacent, share one copy, so that the system gets its memory back. */

@@ -52,7 +52,8 @@ public record ScriptResponse(ObjectNode head, byte[] body) {
         .put("code", error.code())
         .put("message", error.message())
         .put("isUnknown", error.outcome() == Outcome.UNKNOWN)
-        .put("isRetryable", error.isRetryable());
+        .put("isRetryable", error.isRetryable())
+.put("retryAfterMillis", error.retryAfterMillis());
     return new ScriptResponse(head, new byte[0]);
   }
 
