@@ -59,6 +59,13 @@ final class RoutedInvocation extends RoutedWork {
     startNanos = context.scheduler.getMonotonicNanos();
   }
 
+  /** The socket of a script's upgrade attaches afterwards, and cannot move. */
+  @Override
+  boolean prefersLocalOwner() {
+    return invocation instanceof Invocation.Http http
+        && "websocket".equalsIgnoreCase(http.findHeader("upgrade"));
+  }
+
   @Override
   boolean isFinished() {
     return isFinished;
