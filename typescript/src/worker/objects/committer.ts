@@ -1,6 +1,7 @@
 import { setImmediate } from 'node:timers';
 import type { Channel } from '../channel.js';
 import { describeError } from '../conversions.js';
+import { logError } from '../error-log.js';
 import { InputGate, runOutsideObject, type GateOwner } from '../input-gate.js';
 import { MAX_ERROR_LENGTH } from '../limits.js';
 import {
@@ -17,6 +18,7 @@ import { ObjectStore } from '../storage/object-store.js';
 import { getMaxMemoryBytes, recordRunningGeneration } from '../watchdog.js';
 import { CommitWindow } from './commit-window.js';
 import { LargeMessages } from './large-messages.js';
+import { LongTaskMeter } from './long-task-meter.js';
 
 interface ReleaseWaiter {
   readonly sequence: number;
@@ -58,6 +60,8 @@ export class Committer implements GateOwner, Suspect {
   readonly #window: CommitWindow;
   #autoResponseMillis: number | undefined;
   #failureCount = 0;
+  readonly #longTaskMeter = new LongTaskMeter();
+  #hasLongTasks = false;
   #event: { readonly id: number; readonly finish: EventFinisher | undefined } | undefined;
   #lastSequence = 0;
   #wasBusy = false;
@@ -106,6 +110,7 @@ export class Committer implements GateOwner, Suspect {
     this.#isTaskRunning = true;
     // A transaction that spans tasks belongs to the first.
     this.#origin ??= origin;
+    this.#longTaskMeter.startTask();
     this.resumeTask();
   }
 
@@ -136,7 +141,8 @@ export class Committer implements GateOwner, Suspect {
     this.#scheduleCommit();
   }
 
-  finishTask(): void {
+  finishTask(taskMillis: number): void {
+    this.#hasLongTasks ||= this.#longTaskMeter.finishTask(taskMillis);
     if (!this.isClosed) {
       this.#event?.finish?.();
     }
@@ -272,7 +278,7 @@ export class Committer implements GateOwner, Suspect {
     }
     const message = describeError(error).slice(0, MAX_ERROR_LENGTH).toWellFormed();
     this.close(message);
-    console.error('An object was reset:', error);
+    logError('An object was reset:', error);
     this.#channel.sendMessage({ t: 'abort', g: this.generation, message, repeatsEvents });
   }
 
@@ -356,6 +362,7 @@ export class Committer implements GateOwner, Suspect {
       principal,
       autoResponseMillis,
       failureCount: this.#failureCount || undefined,
+      hasLongTasks: this.#hasLongTasks || undefined,
       ops,
       results,
       wantsRelease,
@@ -369,6 +376,7 @@ export class Committer implements GateOwner, Suspect {
     this.#lastSequence = sequence;
     this.#wasBusy = isBusy;
     this.#failureCount = 0;
+    this.#hasLongTasks = false;
     this.#event = this.#autoResponseMillis = undefined;
   }
 }

@@ -1,5 +1,6 @@
 package dev.tenure.node.script;
 
+import java.util.concurrent.ThreadLocalRandom;
 import dev.tenure.core.port.EventRecorder;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.node.common.OperatorException;
@@ -14,8 +15,8 @@ import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One version of an application's code, with a worker for each shard. Thread: any but a shard. */
-record CodeVersion(String digest, Path directory, List<ShardWorker> workers) {
+/** One version of an application's code, with workers for each shard. Thread: any but a shard. */
+record CodeVersion(String digest, Path directory, List<WorkerPool> pools) {
   private static final Logger LOG = LoggerFactory.getLogger(CodeVersion.class);
 
   /** Writes {@code files}, and waits until all workers have loaded it. */
@@ -28,13 +29,13 @@ record CodeVersion(String digest, Path directory, List<ShardWorker> workers) {
       ShardWorker.Invoker invoker)
       throws IOException {
     files.writeFiles();
-    var workers = new ArrayList<ShardWorker>();
+    var pools = new ArrayList<WorkerPool>();
     for (Scheduler shard : shards) {
-      workers.add(new ShardWorker(config, files, workers.size(), shard, events, invoker));
+      pools.add(new WorkerPool(config, files, pools.size(), shard, events, invoker));
     }
-    var version = new CodeVersion(digest, files.getDirectory(), List.copyOf(workers));
+    var version = new CodeVersion(digest, files.getDirectory(), List.copyOf(pools));
     try {
-      workers.stream().map(ShardWorker::start).toList().forEach(CompletableFuture::join);
+      pools.stream().map(pool -> pool.getMainWorker().start()).toList().forEach(CompletableFuture::join);
     } catch (CompletionException e) {
       version.stop(() -> {});
       Throwable cause = e.getCause() == null ? e : e.getCause();
@@ -43,11 +44,27 @@ record CodeVersion(String digest, Path directory, List<ShardWorker> workers) {
     return version;
   }
 
+  List<ShardWorker> listWorkers() {
+    return pools.stream().flatMap(WorkerPool::streamWorkers).toList();
+  }
+
+  /** Returns the least busy main worker, and a random one of equals. Thread: any. */
+  ShardWorker selectEntryWorker() {
+    int startIndex = ThreadLocalRandom.current().nextInt(pools.size());
+    ShardWorker selected = pools.get(startIndex).getMainWorker();
+    for (int offset = 1; offset < pools.size(); offset++) {
+      ShardWorker other = pools.get((startIndex + offset) % pools.size()).getMainWorker();
+      selected = other.getPendingTaskCount() < selected.getPendingTaskCount() ? other : selected;
+    }
+    return selected;
+  }
+
   /**
    * Lowers each worker's limit by what the others hold, and returns what all hold. Other versions
    * do not count: a process keeps the memory of an object that has moved to another version.
    */
   long shareMemoryLimit() {
+    List<ShardWorker> workers = listWorkers();
     long[] byteCounts = workers.stream().mapToLong(ShardWorker::readMemoryBytes).toArray();
     long totalBytes = Arrays.stream(byteCounts).sum();
     for (int index = 0; index < byteCounts.length; index++) {
@@ -60,7 +77,7 @@ record CodeVersion(String digest, Path directory, List<ShardWorker> workers) {
   void stop(Runnable onStopped) {
     var _ =
         CompletableFuture.allOf(
-                workers.stream().map(ShardWorker::stop).toArray(CompletableFuture<?>[]::new))
+                pools.stream().map(WorkerPool::stop).toArray(CompletableFuture<?>[]::new))
             .thenRunAsync(this::deleteFiles)
             .thenRun(onStopped);
   }

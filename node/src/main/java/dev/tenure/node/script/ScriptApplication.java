@@ -33,7 +33,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -179,7 +178,7 @@ public final class ScriptApplication {
   public void drainEntry(boolean isFinal, Duration timeout) {
     Duration limit = Collections.min(List.of(timeout, ShardWorker.ENTRY_WORK_TIMEOUT));
     runningVersions.stream()
-        .flatMap(version -> version.workers().stream())
+        .flatMap(version -> version.listWorkers().stream())
         .map(worker -> worker.drainEntry(isFinal, limit))
         .toList()
         .forEach(CompletableFuture::join);
@@ -216,7 +215,7 @@ public final class ScriptApplication {
   /** Takes from {@code version} the objects that now run another, and ends it if it is unused. */
   private void retireUnusedWork(CodeVersion version) {
     Deployment current = deployment;
-    for (ShardWorker worker : version.workers()) {
+    for (ShardWorker worker : version.listWorkers()) {
       worker.retireInstances(objectId -> !version.equals(getDeployment().getVersion(objectId)));
     }
     if (current == null || !current.versionsByDigest().containsValue(version)) {
@@ -249,8 +248,7 @@ public final class ScriptApplication {
 
   private ShardWorker selectEntryWorker() {
     Deployment current = getDeployment();
-    int shardIndex = ThreadLocalRandom.current().nextInt(shards.size());
-    return current.getVersion(current.bundle().base()).workers().get(shardIndex);
+    return current.getVersion(current.bundle().base()).selectEntryWorker();
   }
 
   private void invokeObject(
@@ -277,7 +275,7 @@ public final class ScriptApplication {
     while (true) {
       supervisor.tick(
           getDeployment().versionsByDigest().values().stream()
-              .flatMap(version -> version.workers().stream())
+              .flatMap(version -> version.listWorkers().stream())
               .toList());
       LockSupport.parkNanos(WorkerSupervisor.TICK.toNanos());
     }
@@ -294,7 +292,7 @@ public final class ScriptApplication {
     }
   }
 
-  /** Gives each new instance to the shard's worker of the version that is deployed for it. */
+  /** Gives each new instance to the shard's workers of the version that is deployed for it. */
   private final class ShardHost implements ScriptHost {
     private final int shardIndex;
 
@@ -308,16 +306,16 @@ public final class ScriptApplication {
         StateSnapshot state,
         List<ScriptEvent.Socket> sockets,
         Listener listener) {
-      return selectWorker(objectId).activate(objectId, state, sockets, listener);
+      return selectPool(objectId).activate(objectId, state, sockets, listener);
     }
 
     @Override
     public long getQuarantineEndMillis(ObjectId objectId) {
-      return selectWorker(objectId).getQuarantineEndMillis(objectId);
+      return selectPool(objectId).getQuarantineEndMillis(objectId);
     }
 
-    private ShardWorker selectWorker(ObjectId objectId) {
-      return getDeployment().getVersion(objectId).workers().get(shardIndex);
+    private WorkerPool selectPool(ObjectId objectId) {
+      return getDeployment().getVersion(objectId).pools().get(shardIndex);
     }
   }
 }

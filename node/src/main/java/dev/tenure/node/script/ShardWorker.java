@@ -1,10 +1,14 @@
 package dev.tenure.node.script;
 
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import dev.tenure.core.object.script.ScriptHost.Instance;
+import dev.tenure.core.object.script.ScriptHost.Listener;
+import dev.tenure.core.object.script.ScriptHost.Loss;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Principal;
 import dev.tenure.core.object.script.ScriptCommit;
 import dev.tenure.core.object.script.ScriptEvent;
-import dev.tenure.core.object.script.ScriptHost;
 import dev.tenure.core.port.EventRecorder;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.session.LargeMessage;
@@ -31,13 +35,13 @@ import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Supervises the worker of one shard. It keeps a process running, passes messages between it and
- * the shard's objects in batches, and quarantines an object that has ended it.
+ * Supervises one worker of a shard. It keeps a process running, passes messages between it and
+ * the shard's objects in batches, and reports an object that has ended it.
  *
  * <p>Invariant: every instance and every call belongs to the current process. Thread: the shard,
  * except where a method says otherwise.
  */
-final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
+final class ShardWorker implements WorkerSupervisor.Worker {
   private static final Logger LOG = LoggerFactory.getLogger(ShardWorker.class);
   private static final Duration START_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
@@ -67,6 +71,14 @@ final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
         ObjectId objectId, Invocation.Http request, Consumer<InvocationResult.Final> callback);
   }
 
+  /** Learns of objects that harm their neighbours. */
+  interface Observer {
+    void quarantineObject(ObjectId objectId, String reason);
+
+    /** Asks for another worker for {@code objectId}. */
+    void isolateObject(ObjectId objectId, String reason);
+  }
+
   /** The answer to a call: the worker's message, or one with only a {@code failure}. */
   record Answer(JsonNode message, Frame frame) {}
 
@@ -76,13 +88,16 @@ final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
   private final Scheduler scheduler;
   private final EventRecorder events;
   private final Invoker invoker;
+  private final Observer observer;
   private final CompletableFuture<Boolean> firstStart = new CompletableFuture<>();
 
   /** In the order of their last use. */
   private final Map<Long, WorkerInstance> instances = new LinkedHashMap<>(16, 0.75f, true);
 
   private final Map<Long, CompletableFuture<Answer>> calls = new HashMap<>();
-  private final Map<ObjectId, Long> quarantineEndMillis = new HashMap<>();
+  private final AtomicInteger unansweredCallCount = new AtomicInteger();
+  private final AtomicInteger unansweredInvocationCount = new AtomicInteger();
+  private final AtomicInteger unstartedEventCount = new AtomicInteger();
   private List<WorkerProcess.Output> batch = new ArrayList<>();
   private volatile @Nullable WorkerProcess process;
   private volatile int failedStartCount;
@@ -100,16 +115,18 @@ final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
   ShardWorker(
       WorkerConfig config,
       CodeFiles files,
-      int shardIndex,
+      String name,
       Scheduler scheduler,
       EventRecorder events,
-      Invoker invoker) {
+      Invoker invoker,
+ Observer observer) {
     this.config = config;
     this.files = files;
-    this.name = "worker-" + shardIndex;
+    this.name = name;
     this.scheduler = scheduler;
     this.events = events;
     this.invoker = invoker;
+    this.observer = observer;
   }
 
   /** Completes when the application has loaded, or fails with the cause. Thread: any. */
@@ -122,6 +139,28 @@ final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
   long readMemoryBytes() {
     WorkerProcess current = process;
     return current == null ? 0 : current.readGrowthBytes();
+  }
+
+  /**
+   * Estimates the tasks that are ready in the process. A call that waits for a stub's answer is not
+   * among them. Thread: any.
+   */
+  int getPendingTaskCount() {
+    int callCount = Math.max(0, unansweredCallCount.get() - unansweredInvocationCount.get());
+    return unstartedEventCount.get() + callCount;
+  }
+
+  boolean hasInstance(ObjectId objectId) {
+    return findInstance(objectId).isPresent();
+  }
+
+  /** Has no timeout, so that an instance keeps its timers, I/O and listening sockets. */
+  void endInstanceWhenIdle(ObjectId objectId, Loss loss) {
+    findInstance(objectId).ifPresent(instance -> instance.endWhenIdle(loss));
+  }
+
+  private Optional<WorkerInstance> findInstance(ObjectId objectId) {
+    return instances.values().stream().filter(each -> each.objectId.equals(objectId)).findAny();
   }
 
   /** Lowers the limit by {@code otherBytes}, which the node's other workers hold. Thread: any. */
@@ -196,7 +235,7 @@ final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
     answersDrain = false;
     WorkerProcess current = process;
     if (current != null) {
-      current.kill("its version was replaced");
+      current.kill("it is not needed any more");
     }
     stopped.complete(true);
   }
@@ -204,6 +243,7 @@ final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
   /** Sends a message that has one answer. The result fails if the worker exits. Thread: any. */
   CompletableFuture<Answer> call(String type, Consumer<FrameWriter> properties) {
     var answer = new CompletableFuture<Answer>();
+    unansweredCallCount.incrementAndGet();
     scheduler.execute(
         () -> {
           long id = ++lastId;
@@ -212,6 +252,7 @@ final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
           var _ =
               answer.whenComplete(
                   (_, failure) -> {
+                    unansweredCallCount.decrementAndGet();
                     if (failure != null) {
                       scheduler.execute(() -> calls.remove(id));
                     }
@@ -249,8 +290,7 @@ final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
         });
   }
 
-  @Override
-  public Instance activate(
+  Instance activate(
       ObjectId objectId, StateSnapshot state, List<ScriptEvent.Socket> sockets, Listener listener) {
     long byteCount = estimateBytes(state.getStorageByteSize(), state.getEntryCount());
     var instance = new WorkerInstance(++lastId, objectId, listener, byteCount);
@@ -268,11 +308,6 @@ final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
         EventEncoder.encodeActivation(
             instance.generation, objectId, state, sockets, listener.getLimits()));
     return instance;
-  }
-
-  @Override
-  public long getQuarantineEndMillis(ObjectId objectId) {
-    return quarantineEndMillis.getOrDefault(objectId, 0L);
   }
 
   private static long estimateBytes(long storageBytes, int entryCount) {
@@ -334,7 +369,7 @@ final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
     WorkerInstance guilty = instances.get(exit.guiltyGeneration());
     LOG.warn("Restarting {} of the application: {}", name, exit.message());
     if (guilty != null) {
-      quarantineObject(guilty.objectId, exit.message());
+      observer.quarantineObject(guilty.objectId, exit.message());
     }
     long delayNanos = isReady ? 0 : RESTART_DELAY.toNanos();
     int previousCount = failedStartCount;
@@ -352,13 +387,6 @@ final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
         .forEach(call -> call.completeExceptionally(new IllegalStateException(exit.message())));
     calls.clear();
     scheduler.schedule(delayNanos, this::startProcess);
-  }
-
-  private void quarantineObject(ObjectId objectId, String reason) {
-    LOG.warn("Quarantining {}: {}", objectId, reason);
-    long nowMillis = scheduler.getWallMillis();
-    quarantineEndMillis.values().removeIf(endMillis -> endMillis <= nowMillis);
-    quarantineEndMillis.put(objectId, nowMillis + config.quarantineDuration().toMillis());
   }
 
   private void send(String type, String idName, long id, Consumer<FrameWriter> properties) {
@@ -406,7 +434,12 @@ final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
         List<ScriptCommit> commits =
             CommitDecoder.decode(
                 message, frame, socketId -> createMessageSource(message, socketId));
-        yield onInstance(message, instance -> instance.handleCommits(commits));
+        yield onInstance(message, instance -> {
+          instance.handleCommits(commits);
+          if (message.path("hasLongTasks").booleanValue(false)) {
+            observer.isolateObject(instance.objectId, "its handlers are long");
+          }
+        });
       }
       case "abort" -> {
         var loss =
@@ -417,7 +450,7 @@ final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
             message,
             instance -> {
               if (message.path("isGuilty").booleanValue(false)) {
-                quarantineObject(instance.objectId, loss.message());
+                observer.quarantineObject(instance.objectId, loss.message());
               }
               instance.end(loss);
             });
@@ -488,8 +521,10 @@ final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
 
   private void invokeObject(long id, JsonNode target, ScriptRequest request) {
     long processNumber = exitCount;
+    unansweredInvocationCount.incrementAndGet();
     Consumer<ScriptResponse> answer =
         response -> {
+          unansweredInvocationCount.decrementAndGet();
           if (exitCount == processNumber) {
             send("invoked", "id", id, response::writeTo);
           }
@@ -533,7 +568,11 @@ final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
     final Listener listener;
     long byteCount;
     private boolean isBusy;
-    private boolean isRetiring;
+    private int ownUnstartedCount;
+    private long lastStartedEventId;
+
+    /** Not null if the instance ends as soon as it is not busy. */
+    private @Nullable Loss pendingLoss;
 
     WorkerInstance(long generation, ObjectId objectId, Listener listener, long byteCount) {
       this.generation = generation;
@@ -544,6 +583,9 @@ final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
 
     @Override
     public void sendEvent(long eventId, ScriptEvent event) {
+      if (instances.containsKey(generation)) {
+        countUnstarted(1);
+      }
       sendIfActive(
           "event",
           frame -> {
@@ -583,24 +625,40 @@ final class ShardWorker implements ScriptHost, WorkerSupervisor.Worker {
       sendIfActive("discard", _ -> {});
       if (instances.remove(generation) != null) {
         stateBytes -= byteCount;
+        countUnstarted(-ownUnstartedCount);
       }
     }
 
+    private void countUnstarted(int difference) {
+      ownUnstartedCount += difference;
+      unstartedEventCount.addAndGet(difference);
+    }
+
     void handleCommits(List<ScriptCommit> commits) {
+      // Events start in the order of their ids.
+      if (commits.getFirst().eventId() > lastStartedEventId) {
+        lastStartedEventId = commits.getFirst().eventId();
+        countUnstarted(-1);
+      }
       commits.forEach(listener::handleCommit);
       isBusy = commits.getLast().isBusy();
-      if (isRetiring && !isBusy) {
-        end(REPLACED);
+      if (pendingLoss != null && !isBusy) {
+        end(pendingLoss);
       }
     }
 
     /** Events without a commit run again in the next instance, so it need not be idle. */
     void retire() {
-      isRetiring = true;
+      endWhenIdle(REPLACED);
       if (isBusy) {
         scheduler.schedule(RETIREMENT_TIMEOUT.toNanos(), () -> end(REPLACED));
-      } else {
-        end(REPLACED);
+      }
+    }
+
+    void endWhenIdle(Loss loss) {
+      pendingLoss = loss;
+      if (!isBusy) {
+        end(loss);
       }
     }
 
