@@ -73,6 +73,89 @@ test('starts no event while its window of commits is full', async () => {
   expect(countEvents()).toBe(100);
 });
 
+test("runs another object's event between the long handlers of a busy object", async () => {
+  let nowMillis = 0;
+  const clockSpy = vi.spyOn(performance, 'now').mockImplementation(() => nowMillis);
+  onTestFinished(() => clockSpy.mockRestore());
+  const [busy, neighbor] = [activateInstance(Object, {}), activateInstance(Object, {})];
+  const steps: string[] = [];
+
+  for (let index = 0; index < 64; index++) {
+    busy.instance.gate.enqueueEvent(() => {
+      nowMillis += 20;
+      steps.push('busy');
+      if (index === 2) {
+        // Like input from the node, it arrives between two iterations of the event loop.
+        timers.setImmediate(() =>
+          neighbor.instance.gate.enqueueEvent(() => steps.push('other'), {}),
+        );
+      }
+    }, {});
+  }
+
+  await expect.poll(() => steps).toHaveLength(65);
+  expect(steps.indexOf('other')).toBe(3);
+});
+
+function createPlainSocket(id: number): WireSocket {
+  const principal = { name: 'ada', claims: {} };
+  return { id, isPlain: true, principal, path: '', query: '', tags: [], attachment: [0, 0] };
+}
+
+/** Returns the operations of `send`, which gets the functions that send to the sockets 1 to 4. */
+async function listSendOperations(
+  send: (sendTo: (text: string, ...ids: number[]) => void, state: DurableObjectState) => void,
+  canPublish = true,
+): Promise<Commit['ops']> {
+  function sendMessages(state: DurableObjectState) {
+    send((text, ...ids) => ids.forEach((id) => state.getWebSockets()[id - 1]?.send(text)), state);
+  }
+  const { listCommits } = activateInstance(sendMessages as unknown as ObjectClass, {
+    sockets: [1, 2, 3, 4].map(createPlainSocket),
+    canPublish,
+  });
+  await runPendingTasks();
+  return listCommits().flatMap(({ ops }) => ops);
+}
+
+test.each([
+  [[4, 3, 2, 1], [['publish', null, 'a']]],
+  [[1, 3, 4], [['publish', 2, 'a']]],
+  [[1, 3], [['send', [1, 3], 'a']]],
+  [
+    [1, 2, 2, 3],
+    [
+      ['send', [1, 2], 'a'],
+      ['send', [2, 3], 'a'],
+    ],
+  ],
+])('makes the sends of one message to the sockets %j the operations %j', async (ids, expected) => {
+  expect(await listSendOperations((sendTo) => sendTo('a', ...ids))).toEqual(expected);
+});
+
+test('publishes nothing for a node that does not know the operation', async () => {
+  const operations = await listSendOperations((sendTo) => sendTo('a', 1, 2, 3, 4), false);
+
+  expect(operations).toEqual([['send', [1, 2, 3, 4], 'a']]);
+});
+
+test('rolls back the part of a loop that is inside a failed transaction', async () => {
+  const operations = await listSendOperations((sendTo, { storage }) => {
+    sendTo('a', 1, 2);
+    const sendAndFail = () => {
+      sendTo('a', 3, 4);
+      throw new Error('planned');
+    };
+    expect(() => storage.transactionSync(sendAndFail)).toThrow('planned');
+    sendTo('a', 3);
+  });
+
+  expect(operations).toEqual([
+    ['send', [1, 2], 'a'],
+    ['send', 3, 'a'],
+  ]);
+});
+
 const FILL_LARGE_TABLE = `
   CREATE TABLE t (id TEXT PRIMARY KEY, body);
   WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 100)

@@ -1,5 +1,6 @@
 import type { Channel, FrameBlob } from '../channel.js';
 import { callAsPromise, describeError } from '../conversions.js';
+import { logError } from '../error-log.js';
 import { ANONYMOUS_NAME, type InputGate } from '../input-gate.js';
 import { MAX_ERROR_LENGTH, MAX_QUERY_REPLY_BYTES, MAX_REPLY_BYTES } from '../limits.js';
 import { env } from '../modules/cloudflare-workers.js';
@@ -72,8 +73,10 @@ export class Instance implements InstanceParts {
     this.committer = new Committer(activation, channel, entries, options.onClose);
     this.gate = this.committer.gate;
     this.store = this.committer.store;
-    this.plainSockets = new PlainSockets(this, this.committer, (name, ...parameters) =>
-      this.#notifyHandler(name, ...parameters),
+    this.plainSockets = new PlainSockets(
+      this.committer,
+      (name, ...parameters) => this.#notifyHandler(name, ...parameters),
+      activation.canPublish === true,
     );
     activation.sockets.forEach((socket) => this.#restoreSocket(socket, blob));
     // The handler may be a field, which a running constructor has yet to set.
@@ -88,8 +91,8 @@ export class Instance implements InstanceParts {
     }, {});
   }
 
-  emitOperation(operation: Operation, isPlain?: boolean): void {
-    this.store.addOutput(operation, isPlain);
+  emitOperation(operation: Operation): void {
+    this.store.addOutput(operation);
   }
 
   addUndoAction(undo: () => void): void {
@@ -379,7 +382,7 @@ export class Instance implements InstanceParts {
   #reportFailure(error: unknown): Failure {
     if (!(error instanceof RefusedError) && !this.committer.isClosed) {
       const { type, name } = DurableObjectId.getAddress(this.id);
-      console.error('Uncaught in %s/%s:', type, name, error);
+      logError('Uncaught in %s/%s:', type, name, error);
     }
     return describeFailure(error);
   }

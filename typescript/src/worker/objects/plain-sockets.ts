@@ -1,8 +1,8 @@
 import { randomUUID } from 'node:crypto';
 import { convertToString } from '../conversions.js';
-import type { GateOwner } from '../input-gate.js';
 import { MAX_TAG_COUNT, normalizeKey } from '../limits.js';
 import type { Operation, WireSocket } from '../protocol.js';
+import type { ObjectStore } from '../storage/object-store.js';
 import { clearTimer, setTimeout } from '../web/timers.js';
 import {
   CloseEvent,
@@ -11,6 +11,8 @@ import {
   type SocketOutput,
   type WebSocket,
 } from '../web/web-socket.js';
+import type { Committer } from './committer.js';
+import { FanOut, type Recipient } from './fan-out.js';
 
 const ATTACH_TIMEOUT_MILLIS = 30_000;
 const ABNORMAL_CLOSURE = 1006;
@@ -25,12 +27,12 @@ export interface CloseFrame {
 }
 
 export interface ConnectionOwner {
-  emitOperation(operation: Operation, isPlain?: boolean): void;
+  emitOperation(operation: Operation): void;
   /** Runs `undo` if the current transaction is rolled back. */
   addUndoAction(undo: () => void): void;
 }
 
-interface Entry {
+interface Entry extends Recipient {
   readonly state: SocketState;
   /** Undefined for a socket with event listeners, which cannot hibernate. */
   readonly tags: readonly string[] | undefined;
@@ -48,18 +50,20 @@ export function normalizeTags(tags: readonly unknown[]): string[] {
 
 /** An instance's sockets that carry the application's own frames, from acceptance to close. */
 export class PlainSockets {
-  readonly #owner: ConnectionOwner;
+  readonly #store: ObjectStore;
+  readonly #fanOut: FanOut;
   readonly #notifyHandler: HandlerNotifier;
   readonly #entries = new WeakMap<SocketState, Entry>();
   readonly #hibernatableEntries = new Set<Entry>();
   readonly #entriesById = new Map<number, Entry>();
   readonly #entriesByToken = new Map<string, Entry>();
 
-  constructor(owner: ConnectionOwner, gateOwner: GateOwner, notifyHandler: HandlerNotifier) {
+  constructor(committer: Committer, notifyHandler: HandlerNotifier, canPublish: boolean) {
     this.#notifyHandler = notifyHandler;
-    this.#owner = owner;
-    listenerRegistries.set(gateOwner, (state) =>
-      this.#awaitClient(this.#addEntry({ state, tags: undefined, release: gateOwner.retain() })),
+    this.#store = committer.store;
+    this.#fanOut = new FanOut(committer.store, this.#entriesById, canPublish);
+    listenerRegistries.set(committer, (state) =>
+      this.#awaitClient(this.#addEntry({ state, tags: undefined, release: committer.retain() })),
     );
   }
 
@@ -98,7 +102,7 @@ export class PlainSockets {
     this.#stopAwaitingClient(entry);
     this.#bindEntry(entry, id);
     if (entry.tags?.length) {
-      this.#owner.emitOperation(['tags', id, entry.tags]);
+      this.#store.addOutput(['tags', id, entry.tags]);
     }
     entry.state.queue.splice(0).forEach(entry.state.emit);
     return true;
@@ -109,9 +113,13 @@ export class PlainSockets {
   }
 
   listSockets(tag: string | undefined): WebSocket[] {
-    return [...this.#hibernatableEntries]
-      .filter(({ tags }) => tag === undefined || tags?.includes(tag))
-      .map(({ state }) => state.webSocket);
+    const sockets: WebSocket[] = [];
+    for (const { state, tags } of this.#hibernatableEntries) {
+      if (tag === undefined || tags?.includes(tag)) {
+        sockets.push(state.webSocket);
+      }
+    }
+    return sockets;
   }
 
   getTags(state: SocketState): string[] {
@@ -172,16 +180,20 @@ export class PlainSockets {
   #bindEntry(entry: Entry, id: number): void {
     this.#entriesById.set(id, entry);
     entry.state.emit = (output) => {
-      const [name, ...fields] = output;
-      this.#owner.emitOperation([name, id, ...fields] as Operation, true);
-      this.#rememberState(entry.state, output);
+      if (output[0] === 'send') {
+        this.#fanOut.sendMessage(id, entry, output[1]);
+      } else {
+        const [name, ...fields] = output;
+        this.#store.addOutput([name, id, ...fields] as Operation);
+        this.#rememberState(entry.state, output);
+      }
     };
   }
 
   #rememberState(state: SocketState, [name]: SocketOutput): void {
     if (name !== 'send') {
       const { hasSentClose, ownCloseFrame, attachment } = state;
-      this.#owner.addUndoAction(() =>
+      this.#store.addUndoAction(() =>
         Object.assign(state, { hasSentClose, ownCloseFrame, attachment }),
       );
     }
@@ -191,7 +203,7 @@ export class PlainSockets {
   #awaitClient(entry: Entry): void {
     const { state } = entry;
     state.emit = (output) => {
-      this.#owner.addUndoAction(() => state.queue.pop());
+      this.#store.addUndoAction(() => state.queue.pop());
       state.queue.push(output);
       this.#rememberState(state, output);
     };

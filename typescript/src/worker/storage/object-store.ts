@@ -6,7 +6,7 @@ import {
   MAX_VALUE_BYTES,
   MEMORY_LIMIT_MESSAGE,
 } from '../limits.js';
-import type { Operation } from '../protocol.js';
+import type { MessageOperation, Operation } from '../protocol.js';
 import { RefusedError } from '../refused-error.js';
 import { Database, TransactionLostError } from '../sql/database.js';
 import { PAGE_BYTES, PAGE_KEY_PREFIX, PageFile } from '../sql/page-file.js';
@@ -42,19 +42,13 @@ export interface StoreOwner {
   abort(error: unknown): void;
 }
 
-interface OutputSize {
-  readonly payloadBytes: number;
-  readonly overheadBytes: number;
-}
-
-const NO_OUTPUT: OutputSize = { payloadBytes: 0, overheadBytes: 0 };
-
 interface Savepoint {
   readonly undoActions: (() => void)[];
   readonly operationCount: number;
   readonly byteCount: number;
   readonly writeCount: number;
-  readonly outputSize: OutputSize;
+  readonly outputBytes: number;
+  readonly outputCount: number;
   /** Whether it spans a handler, whose rollback after a write also ends the instance. */
   readonly isHandler: boolean;
 }
@@ -80,7 +74,10 @@ export class ObjectStore {
   #pageOperationIndex = 0;
   #byteCount = 0;
   #writeCount = 0;
-  #outputSize = NO_OUTPUT;
+  #outputBytes = 0;
+  #outputCount = 0;
+  /** The transaction's latest message to plain sockets. */
+  #plainMessage: MessageOperation | undefined;
   readonly #maxStateBytes: number;
   readonly #maxMemoryBytes: number;
   /** Counted on demand. */
@@ -300,26 +297,50 @@ export class ObjectStore {
     this.#operations.push(operation);
   }
 
-  /**
-   * Adds a message to sockets, or a change of one.
-   *
-   * @param isPlain whether it goes to a plain socket, which can share its frame with others
-   */
-  addOutput(operation: Operation, isPlain = false): void {
+  /** Adds a message to `tenure.v1` sockets, or a change of any socket. */
+  addOutput(operation: Operation): void {
     this.#owner.prepareAccess();
-    const isLastInSavepoint =
-      this.#operations.length > (this.#savepoints.at(-1)?.operationCount ?? 0);
-    const last = isLastInSavepoint ? this.#operations.at(-1) : undefined;
-    // A loop over the sockets repeats one message, which the node then copies and counts once.
-    if (operation[0] === 'send' && last?.[0] === 'send' && last[2] === operation[2]) {
-      this.#countOutput(isPlain ? 0 : operation[2].length);
+    const last = this.#findExtensibleOperation();
+    const isSend = operation[0] === 'send';
+    // A loop over the sockets repeats one message, which the node then copies once.
+    if (isSend && last?.[0] === 'send' && last[2] === operation[2] && last !== this.#plainMessage) {
+      this.#countOutput(operation[2].length);
       const socketIds = typeof last[1] === 'number' ? (last[1] = [last[1]]) : last[1];
-      socketIds.push(...[operation[1]].flat());
+      socketIds.push(operation[1] as number);
       return;
-    } else if (operation[0] === 'send' || operation[0] === 'broadcast') {
-      this.#countOutput(Buffer.byteLength(operation[0] === 'send' ? operation[2] : operation[1]));
+    } else if (isSend || operation[0] === 'broadcast') {
+      this.#countOutput(Buffer.byteLength(isSend ? operation[2] : operation[1]));
     }
     this.#operations.push(operation);
+  }
+
+  addPlainMessage(operation: MessageOperation): void {
+    this.#owner.prepareAccess();
+    this.#countOutput(Buffer.byteLength(operation[2]));
+    this.#operations.push((this.#plainMessage = operation));
+  }
+
+  /**
+   * If the last operation is a plain message with `data`, counts one more recipient and returns it.
+   * The caller adds that recipient.
+   */
+  extendPlainMessage(data: Uint8Array | string): MessageOperation | undefined {
+    const operation = this.#plainMessage;
+    if (operation?.[2] !== data) {
+      return undefined;
+    }
+    this.#owner.prepareAccess();
+    if (operation !== this.#findExtensibleOperation()) {
+      return undefined;
+    }
+    this.#countOutput(0);
+    return operation;
+  }
+
+  /** A rollback could not undo the extension of an operation from before its savepoint. */
+  #findExtensibleOperation(): Operation | undefined {
+    const isInSavepoint = this.#operations.length > (this.#savepoints.at(-1)?.operationCount ?? 0);
+    return isInSavepoint ? this.#operations.at(-1) : undefined;
   }
 
   /** Runs `undo` if the current savepoint is rolled back. */
@@ -337,7 +358,8 @@ export class ObjectStore {
       operationCount: this.#operations.length,
       byteCount: this.#byteCount,
       writeCount: this.#writeCount,
-      outputSize: this.#outputSize,
+      outputBytes: this.#outputBytes,
+      outputCount: this.#outputCount,
       isHandler,
     });
   }
@@ -358,7 +380,8 @@ export class ObjectStore {
       const lookups = savepoint.isHandler ? [] : dropped.filter(([name]) => name === 'listSockets');
       lookups.forEach((lookup) => this.#operations.push(lookup));
       this.#writeCount = savepoint.writeCount;
-      this.#outputSize = savepoint.outputSize;
+      this.#outputBytes = savepoint.outputBytes;
+      this.#outputCount = savepoint.outputCount;
       this.#byteCount = savepoint.byteCount;
     }
   }
@@ -378,7 +401,8 @@ export class ObjectStore {
     }
     this.#operations = [];
     this.#byteCount = this.#writeCount = this.#pageOperationIndex = 0;
-    this.#outputSize = NO_OUTPUT;
+    this.#outputBytes = this.#outputCount = 0;
+    this.#plainMessage = undefined;
     return operations;
   }
 
@@ -440,8 +464,8 @@ export class ObjectStore {
   #countOutput(byteCount: number): void {
     // A larger message stays in the worker.
     const addedBytes = byteCount > MAX_PAYLOAD_BYTES ? 0 : byteCount;
-    const payloadBytes = this.#outputSize.payloadBytes + addedBytes;
-    const overheadBytes = this.#outputSize.overheadBytes + OUTPUT_OVERHEAD_BYTES;
+    const payloadBytes = this.#outputBytes + addedBytes;
+    const overheadBytes = (this.#outputCount + 1) * OUTPUT_OVERHEAD_BYTES;
     const totalBytes = payloadBytes + Math.max(0, overheadBytes - EXEMPT_OUTPUT_OVERHEAD_BYTES);
     if (totalBytes > MAX_OUTPUT_BYTES) {
       throw new RangeError(
@@ -449,7 +473,8 @@ export class ObjectStore {
           'await storage.sync() to start another',
       );
     }
-    this.#outputSize = { payloadBytes, overheadBytes };
+    this.#outputBytes = payloadBytes;
+    this.#outputCount++;
   }
 
   #rememberEntry(key: string): void {

@@ -9,6 +9,7 @@ const READY_STATES = { CONNECTING: 0, OPEN: 1, CLOSING: 2, CLOSED: 3 } as const;
 const NORMAL_CLOSURE = 1000;
 const MAX_REASON_BYTES = 123;
 
+/** A text may still have unpaired surrogates. */
 export type SocketOutput =
   | ['send', data: Uint8Array | string]
   | ['close', code: number, reason: string]
@@ -83,6 +84,13 @@ export function getSocketState(webSocket: unknown): SocketState {
   return state;
 }
 
+function convertMessage(message: unknown): Uint8Array | string {
+  if (message instanceof Blob) {
+    throw new TypeError('send() takes a string, an ArrayBuffer or a view of one, but not a Blob');
+  }
+  return viewBytes(message) ? copyBytes(message) : convertToString(message);
+}
+
 export class WebSocket extends EventTarget {
   static defaultBinaryType = 'arraybuffer';
   binaryType = WebSocket.defaultBinaryType;
@@ -119,11 +127,7 @@ export class WebSocket extends EventTarget {
     if (this.#state.hasSentClose) {
       throw new TypeError("Can't call WebSocket send() after close().");
     }
-    if (message instanceof Blob) {
-      throw new TypeError('send() takes a string, an ArrayBuffer or a view of one, but not a Blob');
-    }
-    const data = viewBytes(message) ? copyBytes(message) : convertToString(message).toWellFormed();
-    this.#state.emit(['send', data]);
+    this.#state.emit(['send', typeof message === 'string' ? message : convertMessage(message)]);
   }
 
   close(code = NORMAL_CLOSURE, reason = ''): void {

@@ -62,6 +62,12 @@ final class FeedPublisher {
     return readerCount;
   }
 
+  boolean carriesPlainFrames() {
+    return soleRelay != null
+        ? soleRelay.carriesPlainFrames()
+        : targets.stream().allMatch(target -> target.relay.carriesPlainFrames());
+  }
+
   void publishFrame(EncodedFrame frame, long excludedId) {
     if (soleRelay != null) {
       soleRelay.publishFrame(feedId, frame, excludedId);

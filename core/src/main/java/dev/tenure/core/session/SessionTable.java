@@ -100,6 +100,20 @@ public final class SessionTable {
     publisher.publishFrame(encodeMessage(payload), excludedId);
   }
 
+  /** Sends {@code frame}, a whole plain message, to every plain session but {@code excludedId}. */
+  public void publishPlainFrame(EncodedFrame frame, long excludedId) {
+    if (publisher.carriesPlainFrames()) {
+      publisher.publishFrame(frame, excludedId);
+      return;
+    }
+    var event = new SessionEvent.Frame(frame, true);
+    for (Session session : sessions.values()) {
+      if (session.isAccepted() && session.isPlain() && session.getId() != excludedId) {
+        session.writer.sendEvent(event);
+      }
+    }
+  }
+
   public void broadcastToTag(byte[] payload, String tag, long excludedId) {
     var framed = new SessionEvent.Frame(encodeMessage(payload), true);
     var plain =

@@ -1,5 +1,6 @@
 package dev.tenure.node.script;
 
+import dev.tenure.core.session.SessionTable;
 import dev.tenure.api.Connection;
 import dev.tenure.api.KeyRange;
 import dev.tenure.api.ObjectContext;
@@ -156,6 +157,11 @@ final class CommitDecoder {
               });
       case "broadcast" -> createBroadcast(readBytes(first), second, operation.path(3));
       case "send" -> createSend(first, second);
+      case "publish" -> {
+        PlainMessage message = readMessage(second);
+        long excludedId = first.longValue(SessionTable.NO_CONNECTION);
+        yield target -> target.publishPlainMessage(message, excludedId);
+      }
       case "sendLarge" -> {
         long id = first.longValue();
         boolean isText = operation.required(3).booleanValue();
@@ -224,10 +230,14 @@ final class CommitDecoder {
         (ids.isArray() ? ids.valueStream() : Stream.of(ids))
             .mapToLong(JsonNode::longValue)
             .toArray();
+    PlainMessage message = readMessage(data);
+    return target -> target.sendMessage(connectionIds, message);
+  }
+
+  private PlainMessage readMessage(JsonNode data) {
     byte[] payload =
         data.isString() ? readText(data).getBytes(StandardCharsets.UTF_8) : readBytes(data);
-    var message = new PlainMessage(payload, data.isString());
-    return target -> target.sendMessage(connectionIds, message);
+    return new PlainMessage(payload, data.isString());
   }
 
   private String readText(JsonNode text) {

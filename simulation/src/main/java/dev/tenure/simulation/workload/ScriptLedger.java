@@ -1,5 +1,6 @@
 package dev.tenure.simulation.workload;
 
+import dev.tenure.core.session.SessionTable;
 import dev.tenure.api.AccessRule;
 import dev.tenure.api.Connection;
 import dev.tenure.api.ObjectId;
@@ -240,6 +241,9 @@ public final class ScriptLedger {
     if (execution.getId() % 3 == 0) {
       byte[] message = Ledger.encodeMessage(false, marker, position);
       operations.add(target -> target.getContext().broadcast(message));
+    } else if (execution.getId() % 3 == 1) {
+      var message = new PlainMessage(Ledger.encodeMessage(false, marker, position), false);
+      operations.add(target -> target.publishPlainMessage(message, SessionTable.NO_CONNECTION));
     }
     switch (command.kind()) {
       case WRITE -> {}

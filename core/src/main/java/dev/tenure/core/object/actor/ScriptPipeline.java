@@ -1,5 +1,9 @@
 package dev.tenure.core.object.actor;
 
+import dev.tenure.core.storage.history.ConnectionMarks;
+import java.util.Set;
+import java.util.HashSet;
+import dev.tenure.core.object.turn.OpenWork;
 import dev.tenure.core.memory.ChargedQueue;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.object.script.ScriptCommit;
@@ -234,14 +238,33 @@ final class ScriptPipeline {
     return switch (work) {
       case HttpWork request when request.http().idempotencyKey() == null ->
           new ScriptEvent.Http(request.http());
-      case SocketWork.Plain(Session session, var message) when isOpen(session) ->
+      case SocketWork.Plain(Session session, var message) when isOpen(session) || current.openingSessions.contains(session) ->
           new ScriptEvent.Plain(session.getConnectionId(), message);
+      case OpenWork open when open.session().isPlain() -> createOpenEvent(open.session());
+      case SocketWork.Close(Session session, SessionEnd cause) when session.isPlain() -> createCloseEvent(session, cause);
       case SocketWork.Query(Session session, var query) when isOpen(session) ->
           new ScriptEvent.Query(session.getConnectionId(), session.getPrincipal(), query.payload());
       case SendWork(Session session, var send) when current.isCertainToRun(session, send) ->
           new ScriptEvent.Send(session.getConnectionId(), session.getPrincipal(), send.payload());
       default -> null;
     };
+  }
+
+  /** Returns null if an earlier open of {@code session} has committed, which a turn reports. */
+  private @Nullable ScriptEvent createOpenEvent(Session session) {
+    if (new ConnectionMarks.Mark(session.getId(), true).isStored(getState())) {
+      return null;
+    }
+    session.setConnection(session.getId(), null, actor.getOwned().getEpoch());
+    return new ScriptEvent.Open(ScriptEvent.Socket.of(session, ConnectionState.INITIAL), false);
+  }
+
+  /** Returns null unless the open has committed, because no handler runs for a refused socket. */
+  private @Nullable ScriptEvent createCloseEvent(Session session, SessionEnd cause) {
+    ConnectionState state = actor.getConnections().findState(session);
+    return state == null || cause == SessionEnd.DETACHED
+        ? null
+        : new ScriptEvent.Close(ScriptEvent.Socket.of(session, state), cause);
   }
 
   private boolean isOpen(Session session) {
@@ -294,6 +317,10 @@ final class ScriptPipeline {
   private final class Generation implements ScriptHost.Listener {
     final ChargedQueue<ScriptCommit> commits =
         new ChargedQueue<>(actor.getMemory(), MemoryPurpose.OUTPUT, ScriptCommit::byteCount);
+
+    /** The plain sockets whose open has no commit. An instance that refuses one ignores its messages. */
+    final Set<Session> openingSessions = new HashSet<>();
+
     private final Map<Long, Event> events = new LinkedHashMap<>();
     private final Map<Session, Long> lastSendNumbers = new HashMap<>();
     private final AtomicBoolean isLost = new AtomicBoolean();
@@ -431,6 +458,8 @@ final class ScriptPipeline {
       countUnstarted(event, 1);
       if (event.work instanceof SendWork(Session session, var send)) {
         lastSendNumbers.put(session, send.number());
+      } else if (event.work instanceof OpenWork open && open.session().isPlain()) {
+        openingSessions.add(open.session());
       }
       instance.sendEvent(lastEventId, content);
     }
@@ -511,6 +540,8 @@ final class ScriptPipeline {
         }
         if (advanced.work instanceof SendWork(Session session, var send)) {
           lastSendNumbers.remove(session, send.number());
+        } else if (advanced.work instanceof OpenWork open) {
+          openingSessions.remove(open.session());
         } else if (commit.autoResponseMillis() != 0
             && advanced.work instanceof SocketWork.Plain plain) {
           autoResponseMillis.put(plain.session(), commit.autoResponseMillis());

@@ -64,6 +64,9 @@ public record ScriptCommit(
     /** Sends one copy of {@code message} to those connections that are open. */
     void sendMessage(long[] connectionIds, PlainMessage message);
 
+    /** Sends to all plain connections but {@code excludedId}, through the object's feed. */
+    void publishPlainMessage(PlainMessage message, long excludedId);
+
     /** Sends to the connections with {@code tag}, or to all, except {@code excluded}. */
     void broadcast(byte[] payload, @Nullable String tag, @Nullable Connection excluded);
 

@@ -47,6 +47,10 @@ public final class CommittedConnections {
     states.forEach(action);
   }
 
+  public @Nullable ConnectionState findState(Session session) {
+    return states.get(session);
+  }
+
   /** Returns null if {@code session} has no connection, or a closed one. */
   public @Nullable ConnectionState findOpenState(Session session) {
     return isClosed(session) ? null : states.get(session);

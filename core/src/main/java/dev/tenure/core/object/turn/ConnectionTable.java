@@ -27,6 +27,9 @@ final class ConnectionTable {
   private boolean isSorted = true;
   private @Nullable Map<ClientKey, HostedConnection> byClient;
 
+  /** Built by the first lookup, which only scripts make. */
+  private @Nullable Map<Long, HostedConnection> byId;
+
   void add(HostedConnection connection) {
     Session session = connection.getSession();
     if (!session.isPlain()) {
@@ -44,6 +47,9 @@ final class ConnectionTable {
         bySession.isEmpty()
             || bySession.lastEntry().getKey().getOpenOrder().compareTo(session.getOpenOrder()) <= 0;
     bySession.put(session, connection);
+    if (byId != null) {
+      byId.put(connection.getId(), connection);
+    }
   }
 
   @Nullable HostedConnection remove(Session session) {
@@ -51,7 +57,20 @@ final class ConnectionTable {
     if (connection != null && byClient != null && !session.isPlain()) {
       byClient.remove(ClientKey.of(session));
     }
+    if (connection != null && byId != null) {
+      byId.remove(connection.getId(), connection);
+    }
     return connection;
+  }
+
+  @Nullable HostedConnection findById(long connectionId) {
+    if (byId == null) {
+      byId = HashMap.newHashMap(bySession.size());
+      for (HostedConnection connection : bySession.values()) {
+        byId.put(connection.getId(), connection);
+      }
+    }
+    return byId.get(connectionId);
   }
 
   @Nullable HostedConnection find(Session session) {

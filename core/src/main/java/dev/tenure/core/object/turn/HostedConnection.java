@@ -143,7 +143,10 @@ final class HostedConnection implements Connection {
           runtime.getTransaction().addRestriction(_ -> target.unsubscribe(prefix, position));
         }
       }
-      runtime.getTransaction().addRestriction(leave);
+      // A plain socket gets no Changes, and has to get what was published before its close.
+      if (!isPlain()) {
+        runtime.getTransaction().addRestriction(leave);
+      }
       runtime.getTransaction().addOutput(leave, 0);
       if (isResumable) {
         runtime.getFences().recordChange(getId());

@@ -1,5 +1,8 @@
 package dev.tenure.core.object.turn;
 
+import dev.tenure.core.storage.history.ConnectionMarks;
+import dev.tenure.core.session.Session;
+import dev.tenure.core.session.SessionEnd;
 import dev.tenure.api.Principal;
 import dev.tenure.api.RefusedException;
 import dev.tenure.api.Response;
@@ -100,7 +103,7 @@ public record ScriptCommitWork(
 
   @Override
   public ShortagePolicy getShortagePolicy() {
-    return cause != null && cause.getShortagePolicy() == ShortagePolicy.FAIL
+    return cause != null && !(cause instanceof SocketWork.Close) && cause.getShortagePolicy() == ShortagePolicy.FAIL
         ? ShortagePolicy.FAIL
         : ShortagePolicy.WAIT_IN_ORDER;
   }
@@ -129,13 +132,22 @@ public record ScriptCommitWork(
         }
         yield isApplied;
       }
-      case SocketWork.Close detachment -> {
-        boolean isApplied = applyAlone(runtime, object, Principal.SYSTEM, List.of()) == null;
-        detachment.run(runtime);
-        yield isApplied;
-      }
+      case SocketWork.Close close -> applyToClose(runtime, object, close);
       default -> applyInHandler(runtime, object, cause);
     };
+  }
+
+  /** The connection is removed last, so that this work can run again after a memory shortage. */
+  private boolean applyToClose(ObjectRuntime runtime, ScriptObject object, SocketWork.Close close) {
+    Session session = close.session();
+    boolean hasHandler = close.cause() != SessionEnd.DETACHED;
+    var mark = new ConnectionMarks.Mark(session.getConnectionId(), session.isPlain());
+    List<Operation> markers =
+        hasHandler && mark.isStored(runtime.getState()) ? List.of(mark.createRemoval()) : List.of();
+    Principal principal = hasHandler ? session.getPrincipal() : Principal.SYSTEM;
+    boolean isApplied = applyAlone(runtime, object, principal, markers) == null;
+    close.removeConnection(runtime);
+    return isApplied;
   }
 
   private boolean applyInHandler(ObjectRuntime runtime, ScriptObject object, Work work) {

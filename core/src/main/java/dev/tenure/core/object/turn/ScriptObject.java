@@ -22,8 +22,6 @@ import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.Limits;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -41,7 +39,6 @@ import org.jspecify.annotations.Nullable;
 public final class ScriptObject implements DurableObject, ScriptCommit.Target {
   private final HandlerContext context;
   private final ObjectRuntime runtime;
-  private final Map<Long, HostedConnection> connectionsById = new HashMap<>();
   private WeakReference<EncodedFrame> lastLargeFrame = new WeakReference<>(null);
   private @Nullable ScriptCommit nextCommit;
   private @Nullable HandlerTransaction commitTransaction;
@@ -121,8 +118,6 @@ public final class ScriptObject implements DurableObject, ScriptCommit.Target {
     if (nextCommit == null) {
       // The work adds it again when it runs with the commit.
       runtime.getConnections().remove(connection.getSession());
-    } else {
-      connectionsById.put(connection.getId(), connection);
     }
     handle(() -> new ScriptEvent.Open(describe(connection), isResume));
   }
@@ -150,7 +145,6 @@ public final class ScriptObject implements DurableObject, ScriptCommit.Target {
 
   @Override
   public void onClose(Connection connection) {
-    connectionsById.remove(connection.getId());
     handle(
         () -> {
           SessionEnd cause = ((SocketWork.CloseHandler) getRunningWork()).cause();
@@ -185,14 +179,8 @@ public final class ScriptObject implements DurableObject, ScriptCommit.Target {
 
   @Override
   public @Nullable Connection findConnection(long connectionId) {
-    HostedConnection connection = connectionsById.get(connectionId);
-    if (connection == null || connection.isClosed()) {
-      connectionsById.clear();
-      runtime.getConnections().stream()
-          .filter(each -> !each.isClosed())
-          .forEach(each -> connectionsById.put(each.getId(), each));
-    }
-    return connectionsById.get(connectionId);
+    HostedConnection connection = runtime.getConnections().findById(connectionId);
+    return connection == null || connection.isClosed() ? null : connection;
   }
 
   @Override
@@ -210,6 +198,16 @@ public final class ScriptObject implements DurableObject, ScriptCommit.Target {
         }
       }
     }
+  }
+
+  @Override
+  public void publishPlainMessage(PlainMessage message, long excludedId) {
+    int byteCount = message.payload().length;
+    Bytes.checkSize("the message", byteCount, Limits.MAX_MESSAGE_BYTES);
+    EncodedFrame frame = shareFrame(EncodedFrame.wrapPlain(message));
+    runtime
+        .getTransaction()
+        .addOutput(actor -> actor.getSessions().publishPlainFrame(frame, excludedId), byteCount);
   }
 
   @Override

@@ -57,7 +57,7 @@ public final class SocketWork {
       return hashClient(session);
     }
 
-    private @Nullable HostedConnection removeConnection(ObjectRuntime runtime) {
+    @Nullable HostedConnection removeConnection(ObjectRuntime runtime) {
       HostedConnection.Admission admission = runtime.getConnections().findAdmission(session);
       if (admission != null) {
         admission.discardConnection(runtime);

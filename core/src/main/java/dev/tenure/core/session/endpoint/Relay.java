@@ -17,6 +17,11 @@ public interface Relay {
     return true;
   }
 
+  /** Whether its feeds may have plain messages, which those of peer protocol 4 misdeliver. */
+  default boolean carriesPlainFrames() {
+    return true;
+  }
+
   /** Appends {@code frame} to a feed, for every reader but the connection {@code excludedId}. */
   void publishFrame(long feedId, EncodedFrame frame, long excludedId);
 }

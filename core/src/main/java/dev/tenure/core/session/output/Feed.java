@@ -84,6 +84,12 @@ final class Feed {
       return latestPrefixes;
     }
 
+    /** Whether an entry is unread, other than a last one that excludes {@code connectionId}. */
+    boolean hasEntryFor(long connectionId) {
+      FeedEntry next = position.next;
+      return next != null && (next.next != null || next.excludedId != connectionId);
+    }
+
     boolean isAtEnd() {
       return position.next == null;
     }

@@ -49,7 +49,7 @@ final class FeedEntry {
   /** Returns what a {@code tenure.v1} socket with {@code prefixes} gets of this entry. */
   @Nullable EncodedFrame selectFrame(List<String> prefixes) {
     if (frame == null || frame.getType() != ServerFrameCodec.CHANGE) {
-      return frame;
+      return frame == null || frame.isPlain() ? null : frame;
     }
     if (prefixes.isEmpty()) {
       return null;
@@ -61,8 +61,11 @@ final class FeedEntry {
     return filtered;
   }
 
-  /** Returns what a plain socket gets of this entry, which is the payload of a broadcast. */
+  /** Returns what a plain socket gets of this entry: a plain message, or a broadcast's payload. */
   @Nullable EncodedFrame selectPlainMessage() {
+    if (frame != null && frame.isPlain()) {
+      return frame;
+    }
     if (filtered == null && frame != null && frame.getType() == ServerFrameCodec.MESSAGE) {
       filtered = frame.extractPlainMessage();
     }

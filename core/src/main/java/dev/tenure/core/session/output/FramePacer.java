@@ -81,6 +81,11 @@ public final class FramePacer {
     standingDelayTicks = Math.min(standingDelayTicks, windowMinDelayTicks);
   }
 
+  /** A plain protocol's answers cannot be recognized, so they are delayed only on a busy node. */
+  boolean pacesPlainSockets() {
+    return busyFeedHoldPercent > 0;
+  }
+
   /** Makes frames at least this long, within their bounds. */
   public void setMinFrame(Duration frame) {
     overloadFrameTicks = TimingWheel.toTicks(frame.toNanos());

@@ -183,9 +183,16 @@ public final class SocketOutput implements OutputStage.Producer, Feed.Consumer {
 
   @Override
   public void requestRun(Urgency urgency) {
-    // A plain protocol may answer its sender with a broadcast.
     boolean isPaced = urgency == Urgency.NEXT_FRAME || urgency == Urgency.BUSY_FEED;
-    handle.requestRun(isPlain && isPaced ? Urgency.BULK : urgency);
+    boolean skipsPacing = isPlain && isPaced && !context.stage().getPacer().pacesPlainSockets();
+    handle.requestRun(skipsPacing ? Urgency.BULK : urgency);
+  }
+
+  /** Ends the wait of paced output, because a plain protocol may answer with a broadcast. */
+  public void handleMessageAcknowledged() {
+    if (reader != null && reader.hasEntryFor(connectionId)) {
+      handle.requestRun(Urgency.BULK);
+    }
   }
 
   @Override

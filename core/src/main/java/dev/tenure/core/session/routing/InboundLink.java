@@ -1,5 +1,6 @@
 package dev.tenure.core.session.routing;
 
+import dev.tenure.wire.PeerProtocol;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Principal;
 import dev.tenure.core.memory.MemoryBudget;
@@ -257,6 +258,11 @@ final class InboundLink implements Relay {
   @Override
   public boolean isResponsive() {
     return silentTicks < RESPONSIVE_TICKS;
+  }
+
+  @Override
+  public boolean carriesPlainFrames() {
+    return context.messenger.sharesProtocol(stream.getPath().peer(), PeerProtocol.V5);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.tenure.core.session.routing;
 
+import dev.tenure.core.peer.Messenger;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.cluster.Cluster;
@@ -36,6 +37,7 @@ final class RoutingContext {
   final RandomGenerator random;
   final EventRecorder events;
   final Cluster cluster;
+  final Messenger messenger;
   final BucketClient bucket;
   final RoutingConfig config;
   final EndpointDirectory directory;
@@ -70,6 +72,7 @@ final class RoutingContext {
     this.random = node.random();
     this.events = node.events();
     this.cluster = node.cluster();
+    this.messenger = node.messenger();
     this.bucket = node.objectBucket();
     this.config = config;
     owners = new OwnerCache(node);
