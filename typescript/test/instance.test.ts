@@ -133,6 +133,12 @@ test.each([
   expect(await listSendOperations((sendTo) => sendTo('a', ...ids))).toEqual(expected);
 });
 
+test('replaces the unpaired surrogates of a text, which UTF-8 cannot encode', async () => {
+  const operations = await listSendOperations((sendTo) => sendTo('a\ud800', 1));
+
+  expect(operations).toEqual([['send', 1, 'a\ufffd']]);
+});
+
 test('publishes nothing for a node that does not know the operation', async () => {
   const operations = await listSendOperations((sendTo) => sendTo('a', 1, 2, 3, 4), false);
 

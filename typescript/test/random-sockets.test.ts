@@ -13,7 +13,7 @@ const SEED_COUNT = Number(process.env.SEED_COUNT ?? 20);
 const PROJECT_DIRECTORY = join(import.meta.dirname, 'socket-interpreter');
 const ROUND_COUNT = 6;
 /** Few, so that different steps often send equal messages. */
-const TEXTS = ['a', 'b', 'é😀', '', 'unpaired \ud800'];
+const TEXTS = ['a', 'b', 'é😀', ''];
 
 /** A socket joins, and then socket 0, which is never closed, sends `messages` without waiting. */
 type Round = SocketStep[][];

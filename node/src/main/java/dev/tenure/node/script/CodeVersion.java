@@ -1,6 +1,5 @@
 package dev.tenure.node.script;
 
-import java.util.concurrent.ThreadLocalRandom;
 import dev.tenure.core.port.EventRecorder;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.node.common.OperatorException;
@@ -12,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,7 +35,10 @@ record CodeVersion(String digest, Path directory, List<WorkerPool> pools) {
     }
     var version = new CodeVersion(digest, files.getDirectory(), List.copyOf(pools));
     try {
-      pools.stream().map(pool -> pool.getMainWorker().start()).toList().forEach(CompletableFuture::join);
+      pools.stream()
+          .map(pool -> pool.getMainWorker().start())
+          .toList()
+          .forEach(CompletableFuture::join);
     } catch (CompletionException e) {
       version.stop(() -> {});
       Throwable cause = e.getCause() == null ? e : e.getCause();

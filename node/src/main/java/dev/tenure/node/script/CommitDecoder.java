@@ -1,6 +1,5 @@
 package dev.tenure.node.script;
 
-import dev.tenure.core.session.SessionTable;
 import dev.tenure.api.Connection;
 import dev.tenure.api.KeyRange;
 import dev.tenure.api.ObjectContext;
@@ -12,6 +11,7 @@ import dev.tenure.core.object.script.ScriptCommit;
 import dev.tenure.core.object.script.ScriptCommit.Target;
 import dev.tenure.core.object.script.ScriptHost;
 import dev.tenure.core.session.LargeMessage;
+import dev.tenure.core.session.SessionTable;
 import dev.tenure.core.session.endpoint.PlainMessage;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;

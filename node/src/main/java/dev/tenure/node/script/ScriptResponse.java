@@ -53,7 +53,7 @@ public record ScriptResponse(ObjectNode head, byte[] body) {
         .put("message", error.message())
         .put("isUnknown", error.outcome() == Outcome.UNKNOWN)
         .put("isRetryable", error.isRetryable())
-.put("retryAfterMillis", error.retryAfterMillis());
+        .put("retryAfterMillis", error.retryAfterMillis());
     return new ScriptResponse(head, new byte[0]);
   }
 

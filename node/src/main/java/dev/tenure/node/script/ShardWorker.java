@@ -1,14 +1,12 @@
 package dev.tenure.node.script;
 
-import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
-import dev.tenure.core.object.script.ScriptHost.Instance;
-import dev.tenure.core.object.script.ScriptHost.Listener;
-import dev.tenure.core.object.script.ScriptHost.Loss;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Principal;
 import dev.tenure.core.object.script.ScriptCommit;
 import dev.tenure.core.object.script.ScriptEvent;
+import dev.tenure.core.object.script.ScriptHost.Instance;
+import dev.tenure.core.object.script.ScriptHost.Listener;
+import dev.tenure.core.object.script.ScriptHost.Loss;
 import dev.tenure.core.port.EventRecorder;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.session.LargeMessage;
@@ -25,8 +23,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +35,8 @@ import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Supervises one worker of a shard. It keeps a process running, passes messages between it and
- * the shard's objects in batches, and reports an object that has ended it.
+ * Supervises one worker of a shard. It keeps a process running, passes messages between it and the
+ * shard's objects in batches, and reports an object that has ended it.
  *
  * <p>Invariant: every instance and every call belongs to the current process. Thread: the shard,
  * except where a method says otherwise.
@@ -119,7 +119,7 @@ final class ShardWorker implements WorkerSupervisor.Worker {
       Scheduler scheduler,
       EventRecorder events,
       Invoker invoker,
- Observer observer) {
+      Observer observer) {
     this.config = config;
     this.files = files;
     this.name = name;
@@ -434,12 +434,14 @@ final class ShardWorker implements WorkerSupervisor.Worker {
         List<ScriptCommit> commits =
             CommitDecoder.decode(
                 message, frame, socketId -> createMessageSource(message, socketId));
-        yield onInstance(message, instance -> {
-          instance.handleCommits(commits);
-          if (message.path("hasLongTasks").booleanValue(false)) {
-            observer.isolateObject(instance.objectId, "its handlers are long");
-          }
-        });
+        yield onInstance(
+            message,
+            instance -> {
+              instance.handleCommits(commits);
+              if (message.path("hasLongTasks").booleanValue(false)) {
+                observer.isolateObject(instance.objectId, "its handlers are long");
+              }
+            });
       }
       case "abort" -> {
         var loss =

@@ -142,7 +142,8 @@ final class WorkerPool implements ScriptHost, ShardWorker.Observer {
                 (_, failure) -> {
                   isSpareStarting = false;
                   if (failure != null) {
-                    LOG.warn("Cannot start a spare worker for {}: {}", objectId, failure.getMessage());
+                    LOG.warn(
+                        "Cannot start a spare worker for {}: {}", objectId, failure.getMessage());
                     spareWorkers.remove(spare);
                   } else if (!isStopping) {
                     assignObject(objectId, spare, reason);

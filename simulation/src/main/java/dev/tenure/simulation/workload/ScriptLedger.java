@@ -1,6 +1,5 @@
 package dev.tenure.simulation.workload;
 
-import dev.tenure.core.session.SessionTable;
 import dev.tenure.api.AccessRule;
 import dev.tenure.api.Connection;
 import dev.tenure.api.ObjectId;
@@ -16,6 +15,7 @@ import dev.tenure.core.object.script.ScriptCommit.Target;
 import dev.tenure.core.object.script.ScriptEvent;
 import dev.tenure.core.object.script.ScriptHost;
 import dev.tenure.core.object.turn.ScriptObject;
+import dev.tenure.core.session.SessionTable;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.PlainMessage;
 import dev.tenure.core.storage.history.RestoreNotices;

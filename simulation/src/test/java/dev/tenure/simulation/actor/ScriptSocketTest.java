@@ -1,11 +1,10 @@
 package dev.tenure.simulation.actor;
 
-import dev.tenure.api.Position;
-import dev.tenure.wire.ClientFrame;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.api.RefusedException;
 import dev.tenure.core.object.script.ScriptCommit;
@@ -17,6 +16,7 @@ import dev.tenure.core.session.SessionTable;
 import dev.tenure.core.session.endpoint.PlainMessage;
 import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.wire.ClientFrame;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -127,7 +127,8 @@ class ScriptSocketTest {
     host.events.clear();
     long firstId = host.lastEventId - events.size() + 1;
     for (long id = firstId; id < firstId + events.size(); id++) {
-      var commit = new ScriptCommit(id, Principal.SYSTEM, operations, host.result, 0, false, 0, 0, 0);
+      var commit =
+          new ScriptCommit(id, Principal.SYSTEM, operations, host.result, 0, false, 0, 0, 0);
       host.commitConsumer.accept(commit);
     }
     fleet.runFor(SETTLING_TIME);
@@ -143,12 +144,19 @@ class ScriptSocketTest {
 
     @Override
     public Instance activate(
-        ObjectId objectId, StateSnapshot state, List<ScriptEvent.Socket> sockets, Listener listener) {
+        ObjectId objectId,
+        StateSnapshot state,
+        List<ScriptEvent.Socket> sockets,
+        Listener listener) {
       commitConsumer =
           commit -> {
             SimulatedNode owner = fleet.findOwner(objectId);
             int shardIndex = owner.getCore().getShard(objectId).getContext().shardIndex();
-            owner.getLoop().getShardLoops().get(shardIndex).runTask(() -> listener.handleCommit(commit));
+            owner
+                .getLoop()
+                .getShardLoops()
+                .get(shardIndex)
+                .runTask(() -> listener.handleCommit(commit));
           };
       return this;
     }

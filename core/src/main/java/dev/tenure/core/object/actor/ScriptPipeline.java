@@ -1,9 +1,5 @@
 package dev.tenure.core.object.actor;
 
-import dev.tenure.core.storage.history.ConnectionMarks;
-import java.util.Set;
-import java.util.HashSet;
-import dev.tenure.core.object.turn.OpenWork;
 import dev.tenure.core.memory.ChargedQueue;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.object.script.ScriptCommit;
@@ -14,6 +10,7 @@ import dev.tenure.core.object.turn.AlarmWork;
 import dev.tenure.core.object.turn.Effect;
 import dev.tenure.core.object.turn.HostWork;
 import dev.tenure.core.object.turn.HttpWork;
+import dev.tenure.core.object.turn.OpenWork;
 import dev.tenure.core.object.turn.SalvageWork;
 import dev.tenure.core.object.turn.ScriptAlarmWork;
 import dev.tenure.core.object.turn.ScriptCommitWork;
@@ -24,6 +21,7 @@ import dev.tenure.core.object.turn.Work;
 import dev.tenure.core.session.ConnectionState;
 import dev.tenure.core.session.Session;
 import dev.tenure.core.session.SessionEnd;
+import dev.tenure.core.storage.history.ConnectionMarks;
 import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.history.RestoreNotices;
 import dev.tenure.core.storage.state.ClientWindow;
@@ -33,10 +31,12 @@ import dev.tenure.wire.Limits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -238,10 +238,12 @@ final class ScriptPipeline {
     return switch (work) {
       case HttpWork request when request.http().idempotencyKey() == null ->
           new ScriptEvent.Http(request.http());
-      case SocketWork.Plain(Session session, var message) when isOpen(session) || current.openingSessions.contains(session) ->
+      case SocketWork.Plain(Session session, var message)
+          when isOpen(session) || current.openingSessions.contains(session) ->
           new ScriptEvent.Plain(session.getConnectionId(), message);
       case OpenWork open when open.session().isPlain() -> createOpenEvent(open.session());
-      case SocketWork.Close(Session session, SessionEnd cause) when session.isPlain() -> createCloseEvent(session, cause);
+      case SocketWork.Close(Session session, SessionEnd cause) when session.isPlain() ->
+          createCloseEvent(session, cause);
       case SocketWork.Query(Session session, var query) when isOpen(session) ->
           new ScriptEvent.Query(session.getConnectionId(), session.getPrincipal(), query.payload());
       case SendWork(Session session, var send) when current.isCertainToRun(session, send) ->
@@ -318,7 +320,10 @@ final class ScriptPipeline {
     final ChargedQueue<ScriptCommit> commits =
         new ChargedQueue<>(actor.getMemory(), MemoryPurpose.OUTPUT, ScriptCommit::byteCount);
 
-    /** The plain sockets whose open has no commit. An instance that refuses one ignores its messages. */
+    /**
+     * The plain sockets whose open has no commit. An instance that refuses one ignores its
+     * messages.
+     */
     final Set<Session> openingSessions = new HashSet<>();
 
     private final Map<Long, Event> events = new LinkedHashMap<>();

@@ -1,13 +1,13 @@
 package dev.tenure.core.object.turn;
 
-import dev.tenure.core.storage.history.ConnectionMarks;
-import dev.tenure.core.session.Session;
-import dev.tenure.core.session.SessionEnd;
 import dev.tenure.api.Principal;
 import dev.tenure.api.RefusedException;
 import dev.tenure.api.Response;
 import dev.tenure.core.object.script.ScriptCommit;
 import dev.tenure.core.object.turn.ScriptObject.Application;
+import dev.tenure.core.session.Session;
+import dev.tenure.core.session.SessionEnd;
+import dev.tenure.core.storage.history.ConnectionMarks;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
@@ -103,7 +103,9 @@ public record ScriptCommitWork(
 
   @Override
   public ShortagePolicy getShortagePolicy() {
-    return cause != null && !(cause instanceof SocketWork.Close) && cause.getShortagePolicy() == ShortagePolicy.FAIL
+    return cause != null
+            && !(cause instanceof SocketWork.Close)
+            && cause.getShortagePolicy() == ShortagePolicy.FAIL
         ? ShortagePolicy.FAIL
         : ShortagePolicy.WAIT_IN_ORDER;
   }

@@ -84,9 +84,9 @@ abstract sealed class GatewaySession extends RoutedWork
       switch (event) {
         case SessionEvent.FeedJoined(long feedId) -> output.joinFeed(feeds, feedId);
         case SessionEvent.PlainAcknowledged _ -> {
-acknowledgePlainMessage();
-output.handleMessageAcknowledged();
-}
+          acknowledgePlainMessage();
+          output.handleMessageAcknowledged();
+        }
         case SessionEvent.StateSaved(byte[] state) -> saveState(state);
         case SessionEvent.Detached _ -> handleDetached(false);
         case SessionEvent.Failed(HostError error)

@@ -1,6 +1,5 @@
 package dev.tenure.core.session.routing;
 
-import dev.tenure.wire.PeerProtocol;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Principal;
 import dev.tenure.core.memory.MemoryBudget;
@@ -23,6 +22,7 @@ import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ClientFrameCodec;
 import dev.tenure.wire.HostError;
+import dev.tenure.wire.PeerProtocol;
 import dev.tenure.wire.ServerFrame;
 import dev.tenure.wire.ServerFrameCodec;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package dev.tenure.core.session.routing;
 
-import dev.tenure.core.peer.Messenger;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.cluster.Cluster;
@@ -9,6 +8,7 @@ import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.cluster.placement.SocketMover;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.model.Member;
+import dev.tenure.core.peer.Messenger;
 import dev.tenure.core.port.EventRecorder;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.session.admission.AdmissionController;
