@@ -43,7 +43,6 @@ import dev.tenure.core.model.Succession;
 import dev.tenure.core.port.Disk;
 import dev.tenure.core.port.PeerNetwork;
 import dev.tenure.core.shard.ShardSet;
-import dev.tenure.wire.FormatVersion;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -375,9 +374,7 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
     if (created.equals(log)) {
       LOGGER.info("incarnation started: incarnation={}", created.getIncarnation());
       serving = true;
-      if (context.enabledFormat().getVersion() >= FormatVersion.SUCCESSION) {
-        created.getLease().permitHeirs();
-      }
+      created.getLease().permitHeirs();
       shards.setMayOwnObjects(mayOwnObjects());
       shards.startIncarnation(created);
       getRoles().recovery().getHeirs().startIncarnation(created.getIncarnation());

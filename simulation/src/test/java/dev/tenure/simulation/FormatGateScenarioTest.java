@@ -7,11 +7,15 @@ import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.startup.FormatProposal;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketStore;
+import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.SupportedVersions;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** The test stands for the command of a later release, which enables the next format. */
 class FormatGateScenarioTest {
@@ -41,9 +45,15 @@ class FormatGateScenarioTest {
     assertThat(bucket.getEtag(ClusterIdentity.KEY)).isEqualTo(proposalEtag);
   }
 
-  @Test
-  void startingNodeWritesNothingAfterANewerFormatIsEnabled() {
-    storeDocument(Json.encode(identity, MAX_FORMAT + 1));
+  static IntStream listUnwritableFormats() {
+    return IntStream.concat(
+        IntStream.range(1, FormatVersion.MIN_ENABLED), IntStream.of(MAX_FORMAT + 1));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listUnwritableFormats")
+  void startingNodeWritesNothingInAFormatThatItDoesNotWrite(int format) {
+    storeDocument(Json.encode(identity, format));
     List<String> leaseKeys = bucket.listKeys("leases/");
 
     SimulatedNode node = addNode();
@@ -51,6 +61,7 @@ class FormatGateScenarioTest {
     assertThat(node.isReady()).isFalse();
     assertThat(node.getDirectory().getJournal().copyFiles()).isEmpty();
     assertThat(bucket.listKeys("leases/")).isEqualTo(leaseKeys);
+    assertThat(Json.findFormatVersion(readDocument())).hasValue(format);
   }
 
   @Test

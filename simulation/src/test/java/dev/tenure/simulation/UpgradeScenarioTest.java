@@ -3,45 +3,69 @@ package dev.tenure.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
-import dev.tenure.core.bucket.Json;
-import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.simulation.check.Observation;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketFaults;
 import dev.tenure.simulation.port.BucketStore;
 import dev.tenure.simulation.workload.Ledger;
+import dev.tenure.wire.PeerProtocol;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** The running nodes stand for an older release, because their member keys state no versions. */
+/** The running nodes stand for a release that cannot run beside this one. */
 class UpgradeScenarioTest {
   private static final ObjectId OBJECT_ID = Ledger.getObjectId(0);
-  private static final String CLUSTER_KEY = "cluster.json";
 
   private final SimulatedCluster cluster = SimulatedCluster.startNodes(3, 1);
   private final BucketStore bucket = cluster.getFleet().getBucket();
   private final List<SimulatedNode> oldNodes = List.copyOf(cluster.getNodes());
 
-  @BeforeEach
-  void removeMemberVersions() {
-    bucket
-        .listKeys("members/")
-        .forEach(key -> bucket.put(key, bucket.getEtag(key), new byte[] {'\n'}));
+  private enum OldRelease {
+    WITHOUT_MEMBER_VERSIONS,
+    WITHOUT_PERMITS
   }
 
-  private void setFormatVersion(int version) {
-    byte[] body = Json.encode(ClusterIdentity.decode(bucket.getBody(CLUSTER_KEY)), version);
-    bucket.put(CLUSTER_KEY, bucket.getEtag(CLUSTER_KEY), body);
+  private void restartWithProtocol4() {
+    oldNodes.forEach(node -> node.setPeerProtocol(PeerProtocol.V4));
+    oldNodes.forEach(SimulatedNode::kill);
+    oldNodes.forEach(SimulatedNode::start);
+    cluster.waitUntilSettled();
+    cluster.waitUntil(
+        "the first logs are drained", () -> bucket.listKeys("members/").size() == oldNodes.size());
+    oldNodes.forEach(node -> node.setPeerProtocol(PeerProtocol.V5));
+  }
+
+  private void imitate(OldRelease release) {
+    switch (release) {
+      case WITHOUT_MEMBER_VERSIONS ->
+          bucket
+              .listKeys("members/")
+              .forEach(key -> bucket.put(key, bucket.getEtag(key), new byte[] {'\n'}));
+      case WITHOUT_PERMITS -> {
+        restartWithProtocol4();
+        bucket.replaceKeys("permits/", Map.of());
+      }
+    }
+  }
+
+  @Test
+  void newNodeJoinsNodesOfThePreviousRelease() {
+    restartWithProtocol4();
+
+    SimulatedNode newNode = cluster.getFleet().addNode("zone-0");
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(newNode.isReady()).isTrue();
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void newNodeWritesNothingWhileOldNodesRunEvenAfterABucketOutage(int formatVersion) {
-    setFormatVersion(formatVersion);
+  @EnumSource
+  void newNodeWritesNothingWhileOldNodesRunEvenAfterABucketOutage(OldRelease release) {
+    imitate(release);
     List<String> leaseKeys = bucket.listKeys("leases/");
     SimulatedNode newNode = cluster.getFleet().addNode("zone-0");
     cluster.runFor(Duration.ofMinutes(1));
@@ -54,14 +78,13 @@ class UpgradeScenarioTest {
 
     assertThat(newNode.isReady()).isFalse();
     assertThat(newNode.getDirectory().getJournal().copyFiles()).isEmpty();
-    assertThat(bucket.listKeys("leases/")).isEqualTo(leaseKeys);
-    assertThat(Json.findFormatVersion(bucket.getBody(CLUSTER_KEY))).hasValue(formatVersion);
+    assertThat(bucket.listKeys("leases/")).isSubsetOf(leaseKeys);
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void killedClusterUpgradesWithTheWritesInItsJournals(int formatVersion) {
-    setFormatVersion(formatVersion);
+  @EnumSource
+  void killedClusterUpgradesWithTheWritesInItsJournals(OldRelease release) {
+    imitate(release);
     cluster.activateObject(OBJECT_ID);
     oldNodes.forEach(node -> cluster.read(OBJECT_ID, node));
     cluster.startBucketOutage();
@@ -74,17 +97,16 @@ class UpgradeScenarioTest {
     cluster.waitUntilSettled();
 
     assertThat(cluster.read(OBJECT_ID).position()).isEqualTo(write.position());
-    assertThat(Json.hasOlderVersion(bucket.getBody(CLUSTER_KEY))).isFalse();
   }
 
   @Test
   void newNodeWaitsOnlyOnceForTheLeasesOfKilledNodes() {
-    setFormatVersion(1);
+    imitate(OldRelease.WITHOUT_MEMBER_VERSIONS);
     oldNodes.forEach(SimulatedNode::kill);
-    cluster.getFleet().addNode("zone-0");
-    cluster.waitUntil(
-        "the format is raised", () -> !Json.hasOlderVersion(bucket.getBody(CLUSTER_KEY)));
+    SimulatedNode newNode = cluster.getFleet().addNode("zone-0");
 
+    cluster.waitUntil(
+        "the gate is passed", () -> !newNode.getDirectory().getJournal().copyFiles().isEmpty());
     cluster.runFor(Duration.ofSeconds(3));
 
     assertThat(bucket.listKeys("leases/")).hasSize(oldNodes.size() + 1);
@@ -92,7 +114,7 @@ class UpgradeScenarioTest {
 
   @Test
   void newNodeKeepsWaitingWhileTheBucketRefusesRenewals() {
-    setFormatVersion(1);
+    imitate(OldRelease.WITHOUT_MEMBER_VERSIONS);
     SimulatedNode newNode = cluster.getFleet().addNode("zone-0");
     cluster.runFor(Duration.ofSeconds(10));
 
@@ -102,6 +124,6 @@ class UpgradeScenarioTest {
     cluster.runFor(Duration.ofMinutes(1));
 
     assertThat(newNode.isReady()).isFalse();
-    assertThat(Json.findFormatVersion(bucket.getBody(CLUSTER_KEY))).hasValue(1);
+    assertThat(newNode.getDirectory().getJournal().copyFiles()).isEmpty();
   }
 }

@@ -29,8 +29,8 @@ public final class FormatVersion {
   /** The layouts that this release adds. They are written only once the format is enabled. */
   public static final int V6 = 6;
 
-  /** That of the previous release. A starting node enables it, so no writer checks for it. */
-  public static final int MIN_ENABLED = 4;
+  /** That of the previous release. Nothing writes to a cluster below it, so no writer checks. */
+  public static final int MIN_ENABLED = 5;
 
   private FormatVersion() {}
 

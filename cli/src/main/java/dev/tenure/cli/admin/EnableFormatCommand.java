@@ -2,16 +2,19 @@ package dev.tenure.cli.admin;
 
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.Output;
-import dev.tenure.core.bucket.Json;
-import dev.tenure.core.cluster.ClusterIdentity;
+import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.cluster.lease.Liveness;
 import dev.tenure.core.cluster.startup.FormatProposal;
-import dev.tenure.core.port.Bucket;
+import dev.tenure.core.model.IncarnationId;
 import dev.tenure.node.admin.BucketStatus;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.s3.BucketOptions;
+import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.SupportedVersions;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -37,16 +40,16 @@ public final class EnableFormatCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     try (var session = BucketSession.open(bucket)) {
-      session.checkWritable();
+      int previous = session.getEnabledFormat();
+      if (previous >= FormatVersion.MIN_ENABLED) {
+        session.checkWritable();
+      }
       if (session.readClusterIdentity().isEmpty()) {
         throw new OperatorException(session + " holds no cluster");
       }
-      Bucket.Found current = session.readKey(ClusterIdentity.KEY).orElseThrow();
-      int previous = Json.findFormatVersion(current.body()).orElseThrow();
       checkVersion(previous);
       if (version > previous) {
-        checkNodes(session, session.probeBucketStatus(_ -> true));
-        session.requireFormat(version);
+        enableFormat(session, previous < FormatVersion.MIN_ENABLED);
       }
       output.print(
           new Result(previous, version),
@@ -62,31 +65,49 @@ public final class EnableFormatCommand implements Callable<Integer> {
           "cannot enable format %d: format %d is enabled, and its data may be stored already"
               .formatted(version, enabledVersion));
     }
-    if (version > SupportedVersions.LOCAL.maxFormat()) {
+    if (version < FormatVersion.MIN_ENABLED || version > SupportedVersions.LOCAL.maxFormat()) {
       throw new OperatorException(
-          "cannot enable format %d: this release supports formats up to %d"
-              .formatted(version, SupportedVersions.LOCAL.maxFormat()));
+          "cannot enable format %d: this release writes formats %d to %d"
+              .formatted(version, FormatVersion.MIN_ENABLED, SupportedVersions.LOCAL.maxFormat()));
     }
   }
 
-  /** A node that is down counts as an obstacle, because it may return with any release. */
-  private void checkNodes(BucketSession session, BucketStatus status) {
+  /**
+   * A node that is down is an obstacle, because it may return with any release. That does not hold
+   * if the enabled format {@code isOutdated}: this release starts no node on it, so a stopped
+   * cluster has no other way forward.
+   */
+  private void enableFormat(BucketSession session, boolean isOutdated) {
+    BucketStatus status = session.probeBucketStatus(_ -> true);
+    Set<IncarnationId> ignored =
+        status.liveness().keySet().stream()
+            .filter(
+                incarnation -> isOutdated && status.liveness().get(incarnation) == Liveness.DOWN)
+            .collect(Collectors.toSet());
+    BucketClient client = session.getBucketClient();
     List<String> memberObstacles =
-        session.await(
-            callback -> FormatProposal.findObstacles(session.getBucketClient(), version, callback));
-
-    List<String> obstacles =
+        session.await(callback -> FormatProposal.findObstacles(client, version, ignored, callback));
+    checkObstacles(
         Stream.of(
                 status.errors().stream(),
                 status.findUndecidedPeers().stream()
                     .map(peer -> peer.name() + " " + BucketStatus.UNDECIDED_REASON),
                 memberObstacles.stream(),
                 status.findDownNodes().stream()
+                    .filter(_ -> !isOutdated)
                     .map(node -> node.name() + " is down, so start it or run 'tenure forget-node'"))
             .flatMap(messages -> messages)
             .distinct()
             .sorted()
-            .toList();
+            .toList());
+    checkObstacles(
+        session.await(
+            callback ->
+                FormatProposal.enableFormat(
+                    client, session.getStore().getRandom(), version, ignored, callback)));
+  }
+
+  private void checkObstacles(List<String> obstacles) {
     if (!obstacles.isEmpty()) {
       throw new OperatorException(
           "cannot enable format %d: %s".formatted(version, String.join("; ", obstacles)));

@@ -7,7 +7,6 @@ import dev.tenure.cli.common.Output;
 import dev.tenure.node.admin.BucketStatus;
 import dev.tenure.node.admin.FleetStatus;
 import dev.tenure.node.admin.ObjectView;
-import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.config.AdminTokenOption;
 import dev.tenure.node.s3.BucketOptions;
 import java.net.URI;
@@ -76,13 +75,7 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   private FleetStatus fetchFromNode() throws InterruptedException {
-    FleetStatus fleet = createClient().sendRequest("GET", "/api/fleet", TIMEOUT, FleetStatus.class);
-    if (fleet.health() == null) {
-      throw new OperatorException(
-          "the node's report has no 'health', as in release 0.1.0; use --bucket instead of --admin-url, or that release's command");
-    }
-
-    return fleet;
+    return createClient().sendRequest("GET", "/api/fleet", TIMEOUT, FleetStatus.class);
   }
 
   private AdminClient createClient() {

@@ -122,8 +122,6 @@ final class StatusReport {
     } else if (enabledFormat > 0) {
       lines.add(
           "A rollback is possible until stored format %d is enabled.".formatted(latestFormat));
-      lines.add(
-          "Deletion, purge, salvage, import, recovery and repair need it. The first of them enables it once every node supports it.");
       lines.add("");
     }
   }
@@ -282,27 +280,17 @@ final class StatusReport {
                         loss.endOffset(),
                         loss.salvageKeys().size(),
                         loss.incarnation())));
-    if (hasUnverifiedPositions(fleet)) {
+    if (fleet.unverifiedPositionCount() > 0) {
       lines.add(
           "Unverified positions from clients: %s. 'tenure losses' lists them."
               .formatted(fleet.unverifiedPositionCount()));
     }
-    if (mayHaveReportedLosses(fleet)) {
+    if (fleet.reportedLossCount() > 0) {
       lines.add(
           "Losses reported by nodes: %s. 'tenure losses' lists them."
-              .formatted(
-                  Objects.toString(
-                      fleet.reportedLossCount(), "not counted by this node's release")));
+              .formatted(fleet.reportedLossCount()));
       lines.add("");
     }
-  }
-
-  private static boolean mayHaveReportedLosses(FleetStatus fleet) {
-    return !Objects.equals(fleet.reportedLossCount(), 0);
-  }
-
-  private static boolean hasUnverifiedPositions(FleetStatus fleet) {
-    return Objects.requireNonNullElse(fleet.unverifiedPositionCount(), 0) > 0;
   }
 
   private void addDisks(FleetStatus fleet) {
@@ -316,8 +304,8 @@ final class StatusReport {
     if (fleet.errors().isEmpty()) {
       lines.add(
           (fleet.losses().isEmpty()
-                      && !mayHaveReportedLosses(fleet)
-                      && !hasUnverifiedPositions(fleet)
+                      && fleet.reportedLossCount() == 0
+                      && fleet.unverifiedPositionCount() == 0
                   ? "No loss is declared. "
                   : "")
               + (fleet.neededDisks().isEmpty() ? "Every disk" : "Every other disk")

@@ -5,7 +5,6 @@ import dev.tenure.node.admin.ZoneSpread;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.config.AdminTokenOption;
 import dev.tenure.node.config.NodeAdminPort;
-import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -104,16 +103,8 @@ public final class WaitCommand implements Callable<Integer> {
   }
 
   private static Optional<String> findZoneProblem(AdminClient client) throws InterruptedException {
-    ZoneSpread spread;
-    try {
-      spread = client.sendRequest("GET", ZoneSpread.PATH, REQUEST_TIMEOUT, ZoneSpread.class);
-    } catch (AdminClient.RefusedException e) {
-      // A node of an earlier release lacks the path.
-      if (e.statusCode == HttpURLConnection.HTTP_NOT_FOUND) {
-        return Optional.empty();
-      }
-      throw e;
-    }
+    ZoneSpread spread =
+        client.sendRequest("GET", ZoneSpread.PATH, REQUEST_TIMEOUT, ZoneSpread.class);
     if (!spread.isKnown()) {
       return Optional.of("The zones of the logs are unknown, because the bucket does not answer.");
     }

@@ -11,7 +11,6 @@ import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.lease.Liveness;
 import dev.tenure.core.cluster.lease.LivenessProbe;
 import dev.tenure.core.cluster.startup.FormatGate;
-import dev.tenure.core.cluster.startup.FormatProposal;
 import dev.tenure.core.log.segment.SegmentReader;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
@@ -47,6 +46,7 @@ import dev.tenure.node.probe.BucketMarkers;
 import dev.tenure.node.s3.BucketOptions;
 import dev.tenure.node.s3.LoopBucket;
 import dev.tenure.node.s3.S3Config;
+import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.MalformedDataException;
 import dev.tenure.wire.SupportedVersions;
 import java.time.Duration;
@@ -222,18 +222,23 @@ public final class BucketSession implements AutoCloseable {
     if (refusal.isPresent()) {
       throw new OperatorException(refusal.get());
     }
-    if (clusterBody.filter(Json::hasOlderVersion).isPresent()) {
-      throw new OperatorException(
-          config.url()
-              + " holds a cluster of an older release; upgrade its nodes first, or run this command with that release");
-    }
   }
 
   /**
-   * Enables a stored format if it is not enabled yet, or throws if a node does not support it. It
-   * creates the cluster on a prefix without one, whose first node might select an earlier format.
+   * Returns the highest stored format that a command may write. That of a new cluster is the
+   * newest.
    */
-  public void requireFormat(int formatVersion) {
+  public int getEnabledFormat() {
+    int newest = SupportedVersions.LOCAL.maxFormat();
+    return readKey(
+            ClusterIdentity.KEY,
+            body -> Json.findFormatVersion(body).orElse(FormatVersion.MIN_ENABLED))
+        .orElse(newest);
+  }
+
+  /** Like {@link #checkWritable}, and creates the cluster on a prefix without one. */
+  public void requireCluster() {
+    checkWritable();
     if (readKey(ClusterIdentity.KEY).isEmpty()) {
       if (readKey(BucketMarkers.RESTORE_KEY).isPresent()) {
         throw new OperatorException(
@@ -246,17 +251,6 @@ public final class BucketSession implements AutoCloseable {
       var created = new ClusterIdentity(environment.createUuid(), Math.max(1, getStoreMillis()));
       writeKey(
           ClusterIdentity.KEY, null, Json.encode(created, SupportedVersions.LOCAL.maxFormat()));
-    }
-
-    List<String> obstacles =
-        await(
-            callback ->
-                FormatProposal.enableFormat(
-                    getBucketClient(), getStore().getRandom(), formatVersion, callback));
-    if (!obstacles.isEmpty()) {
-      throw new OperatorException(
-          "this command needs stored format %d, which cannot be enabled: %s"
-              .formatted(formatVersion, String.join("; ", obstacles)));
     }
   }
 

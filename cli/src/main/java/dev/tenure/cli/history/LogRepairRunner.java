@@ -5,7 +5,6 @@ import dev.tenure.cli.common.Output;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.object.salvage.LogRepair;
 import dev.tenure.node.common.OperatorException;
-import dev.tenure.wire.FormatVersion;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link LogRepair} for {@code repair --log}, and prints its outcome. */
@@ -13,9 +12,6 @@ record LogRepairRunner(BucketSession session, Output output, IncarnationId log) 
   private record Report(String log, String outcome, @Nullable Long endOffset) {}
 
   void repairLog(boolean acceptsLoss) {
-    if (acceptsLoss) {
-      session.requireFormat(FormatVersion.ERASURE_LIMIT);
-    }
     var repair = new LogRepair(session.getBucketClient(), session.getStore(), log);
     switch (session.<LogRepair.Outcome>await(
         acceptsLoss ? repair::declareLoss : repair::findDamage)) {

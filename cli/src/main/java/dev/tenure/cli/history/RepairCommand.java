@@ -15,7 +15,6 @@ import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.maintenance.HeadInstaller;
 import dev.tenure.core.storage.maintenance.ObjectRepair;
 import dev.tenure.node.s3.BucketOptions;
-import dev.tenure.wire.FormatVersion;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -90,7 +89,7 @@ public final class RepairCommand implements Callable<Integer> {
             .repairLog(acceptsLoss);
         return 0;
       }
-      session.requireFormat(FormatVersion.ERASURE_LIMIT);
+      session.requireCluster();
       var scan = new ObjectScan(session, output.getErr());
       session.selectObjects(targets.ids);
       HeadInstaller installer =

@@ -21,7 +21,6 @@ import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.s3.BucketOptions;
-import dev.tenure.wire.FormatVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -161,7 +160,7 @@ public final class SalvageCommand implements Callable<Integer> {
             .filter(item -> item.status != Status.APPLIED)
             .map(item -> Position.parse(item.write.position()))
             .toList();
-    session.requireFormat(FormatVersion.ERASURE_LIMIT);
+    session.requireCluster();
     session.<List<Boolean>>read(callback -> salvage.discardWrites(key, discarded, callback));
     return items.stream()
         .map(

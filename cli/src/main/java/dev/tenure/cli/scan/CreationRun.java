@@ -4,7 +4,6 @@ import dev.tenure.cli.common.BucketSession;
 import dev.tenure.core.storage.history.WakeUpEntry;
 import dev.tenure.core.storage.maintenance.CreationBatch;
 import dev.tenure.core.storage.maintenance.HeadInstaller;
-import dev.tenure.wire.FormatVersion;
 import java.io.PrintWriter;
 import java.util.Collection;
 
@@ -13,7 +12,7 @@ public record CreationRun(BucketSession session, CreationBatch batch) {
   /** See {@link CreationBatch#openBatch}. */
   public static CreationRun start(
       BucketSession session, String command, byte[] sourceDigest, boolean hasPendingWork) {
-    session.requireFormat(FormatVersion.ERASURE_LIMIT);
+    session.requireCluster();
     HeadInstaller installer = session.createInstaller(session.readClusterIdentity().orElseThrow());
 
     return new CreationRun(

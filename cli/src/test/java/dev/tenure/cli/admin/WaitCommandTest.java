@@ -25,7 +25,7 @@ import picocli.CommandLine;
 
 class WaitCommandTest {
   @ParameterizedTest
-  @CsvSource({"200,true,[],0", "200,true,[\"a1\"],1", "200,false,[],1", "404,true,[],0"})
+  @CsvSource({"200,true,[],0", "200,true,[\"a1\"],1", "200,false,[],1", "404,true,[],1"})
   void succeedsOnlyOnceEveryLogIsSpread(
       int status, boolean isKnown, String owners, int expectedExitCode) throws IOException {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);

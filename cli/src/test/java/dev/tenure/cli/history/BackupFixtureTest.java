@@ -15,7 +15,6 @@ import dev.tenure.core.log.LogPoint;
 import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.log.segment.SegmentReader;
 import dev.tenure.core.model.IncarnationId;
-import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.storage.history.Claim;
@@ -77,9 +76,15 @@ abstract class BackupFixtureTest extends EmulatedBucketTest {
   }
 
   void createClusterIdentity(String bucketPrefix) {
+    createClusterIdentity(bucketPrefix, FormatVersion.MIN_ENABLED);
+  }
+
+  void createClusterIdentity(String bucketPrefix, int format) {
     try (BucketSession session = openSession(bucketPrefix)) {
       session.writeKey(
-          ClusterIdentity.KEY, null, Json.encode(new ClusterIdentity(UUID.randomUUID(), 1)));
+          ClusterIdentity.KEY,
+          null,
+          Json.encode(new ClusterIdentity(UUID.randomUUID(), 1), format));
     }
   }
 
@@ -111,21 +116,24 @@ abstract class BackupFixtureTest extends EmulatedBucketTest {
     }
   }
 
-  void storeWitness(HeadWitness witness) {
+  /** Takes the step that lets this release write to a cluster of an earlier format. */
+  void enableFormat5() {
+    checkSuccess(run("enable-format", "5"));
+  }
+
+  /** Stores the fields that a witness has in the formats before 5. */
+  void storeWitness(HeadWitness full) {
+    var witness =
+        new HeadWitness(full.epoch(), full.lastPosition(), full.owner(), full.baseEpoch());
     try (BucketSession session = openSession("test")) {
-      session.runOperation(
-          onDone ->
-              witness.store(session.getBucketClient(), LARGE_KEY, FormatVersion.BASELINE, onDone));
+      session.runOperation(onDone -> witness.store(session.getBucketClient(), LARGE_KEY, onDone));
     }
   }
 
   void storeCurrentWitness() {
     try (BucketSession session = openSession("test")) {
       HeadWitness witness = HeadWitness.of(session.readHead(LARGE_KEY).head());
-      session.runOperation(
-          onDone ->
-              witness.store(
-                  session.getBucketClient(), LARGE_KEY, FormatVersion.ERASURE_LIMIT, onDone));
+      session.runOperation(onDone -> witness.store(session.getBucketClient(), LARGE_KEY, onDone));
     }
   }
 
@@ -153,16 +161,6 @@ abstract class BackupFixtureTest extends EmulatedBucketTest {
                 .toArray(String[]::new));
     checkSuccess(result);
     return result.output();
-  }
-
-  /** Adds a member that lacks the latest format, and returns its key. */
-  String addEarlierMember(String bucketPrefix) {
-    var peer = new Peer(UUID.randomUUID(), UUID.randomUUID(), "old", "zone", "127.0.0.1:1", "");
-    String key = MemberKeys.getKey(new Member(new IncarnationId(UUID.randomUUID()), peer));
-    try (BucketSession session = openSession(bucketPrefix)) {
-      session.writeKey(key, null, Json.encode(new SupportedVersions(3, 4, 4)));
-    }
-    return key;
   }
 
   /** Adds a member whose log has one record. */

@@ -14,7 +14,6 @@ import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.StoredHead;
-import dev.tenure.wire.FormatVersion;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.util.List;
@@ -45,7 +44,6 @@ class DamageDuringCommandTest extends BackupFixtureTest {
   void createObject() {
     cluster = openSession("test");
     createClusterIdentity("test");
-    cluster.requireFormat(FormatVersion.ERASURE_LIMIT);
     appendValue("first");
     earlierHead = cluster.readKey(HEAD_KEY).orElseThrow();
     appendValue("second");

@@ -9,7 +9,6 @@ import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.membership.MemberKeys;
 import dev.tenure.core.model.Verdict;
-import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.SupportedVersions;
 import java.io.IOException;
 import java.util.UUID;
@@ -26,8 +25,9 @@ class EnableFormatCommandTest extends EmulatedBucketTest {
   @CsvSource({
     "0,  0, 0, is already enabled",
     "0, -1, 1, its data may be stored already",
-    "0,  1, 1, this release supports formats up to",
-    "1,  1, 1, use a newer release"
+    "0,  1, 1, this release writes formats 5 to",
+    "1,  1, 1, use a newer release",
+    "-3, -2, 1, this release writes formats 5 to"
   })
   void leavesTheClusterUnchanged(
       int enabledOffset, int requestedOffset, int expectedExitCode, String expectedMessage)
@@ -47,7 +47,7 @@ class EnableFormatCommandTest extends EmulatedBucketTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void waitsForAnEarlierReleaseOnlyUntilItsLeaseIsRevoked(boolean isClosed)
+  void enablesTheFormatOfAClusterWhoseEarlierReleaseHasStopped(boolean isClosed)
       throws IOException, InterruptedException {
     putObject(ClusterIdentity.KEY, Json.encode(new ClusterIdentity(UUID.randomUUID(), 1), 4));
     try (BucketSession session = openSession("test")) {
@@ -60,11 +60,22 @@ class EnableFormatCommandTest extends EmulatedBucketTest {
     putObject(
         listKeys(MemberKeys.PREFIX).findFirst().orElseThrow(),
         Json.encode(new SupportedVersions(3, 4, 4)));
+    assertThat(run("repair", "--all").errorOutput()).contains("'tenure enable-format 5'");
+    assertThat(readEnabledFormat()).isEqualTo(4);
 
-    Result result = run("repair", "--all");
+    assertThat(run("enable-format", "5").errorOutput()).isEmpty();
 
-    assertThat(result.errorOutput().contains("node does not support it")).isEqualTo(!isClosed);
-    assertThat(readEnabledFormat()).isEqualTo(isClosed ? FormatVersion.ERASURE_LIMIT : 4);
+    assertThat(readEnabledFormat()).isEqualTo(5);
+  }
+
+  @Test
+  void keepsThePreviousFormatInAnImportAndARepair() throws IOException, InterruptedException {
+    putObject(ClusterIdentity.KEY, Json.encode(new ClusterIdentity(UUID.randomUUID(), 1), 5));
+
+    assertThat(run("import", writeBoards("boards.jsonl", 1, "v").toString()).exitCode()).isZero();
+    assertThat(run("repair", "--all").exitCode()).isZero();
+
+    assertThat(readEnabledFormat()).isEqualTo(5);
   }
 
   @Test

@@ -26,6 +26,7 @@ class ExportBeforeImportTest extends MessageFixtureTest {
         .filter(key -> !key.equals(ClusterIdentity.KEY))
         .forEach(key -> deleteKey("test", key));
     appendRecord(TARGET, 1, WRITE);
+    enableFormat5();
     checkSuccess(run("import", file));
   }
 

@@ -221,6 +221,7 @@ class FirstBackupLayoutTest extends BackupFixtureTest {
     checkFailure(runBackup(), "board/large is missing");
     checkSuccess(
         runBackup("--allow-incomplete", "--keep-generations", "1", "--grace-period", "0s"));
+    enableFormat5();
     checkSuccess(runRestore("test", "board/large"));
 
     assertThat(readHistory("test", "board/large")).isEqualTo(expected);

@@ -270,7 +270,7 @@ class IncompleteExportTest extends MessageFixtureTest {
       byte[] earlier = session.readKey(HistoryKeys.getHeadKey(key)).orElseThrow().body();
       eraseObject(SIDE, "delete");
       HeadWitness witness = HeadWitness.of(session.readHead(key).head());
-      session.runOperation(onDone -> witness.store(session.getBucketClient(), key, 5, onDone));
+      session.runOperation(onDone -> witness.store(session.getBucketClient(), key, onDone));
       session.deleteKey(HistoryKeys.getHeadKey(key));
       if (isRolledBack) {
         session.writeKey(HistoryKeys.getHeadKey(key), null, earlier);

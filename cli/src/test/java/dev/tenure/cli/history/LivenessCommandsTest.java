@@ -167,6 +167,29 @@ class LivenessCommandsTest extends EmulatedBucketTest {
   }
 
   @Test
+  void enableFormatRefusesWhileANodeOfFormat4Runs() throws Exception {
+    putObject(ClusterIdentity.KEY, Json.encode(new ClusterIdentity(UUID.randomUUID(), 1), 4));
+    putObject(
+        MemberKeys.getKey(lease.getMember()).replace("%", "%25"),
+        Json.encode(new SupportedVersions(3, 4, 4)));
+    String key = Lease.getKey(incarnation);
+    putObject(key, createLease(peer.address(), LONG_LEASE_MILLIS, 1).encode());
+    int initialPutCount = getPutCount();
+    try (var executor = Executors.newSingleThreadExecutor()) {
+      Future<?> renewal =
+          executor.submit(
+              () -> {
+                waitForPutCount(initialPutCount + 2);
+                putObject(key, createLease(peer.address(), LONG_LEASE_MILLIS, 2).encode());
+                return true;
+              });
+
+      assertThat(run("enable-format", "5").errorOutput()).contains("n1 does not support it");
+      renewal.get(1, TimeUnit.MINUTES);
+    }
+  }
+
+  @Test
   void giveUpDiskRefusesWithoutProofThatTheBucketAcceptsWrites() {
     emulator.setFaults("{\"outage\": \"writes\", \"keyPrefix\": \"test/probe/\"}");
 

@@ -101,6 +101,7 @@ class MessageAuditTest extends MessageFixtureTest {
 
     eraseObject(ObjectId.parse(name), "delete");
     checkSuccess(run("verify"));
+    enableFormat5();
     checkSuccess(runRestore("test", name));
     checkSuccess(run("verify"));
   }

@@ -135,6 +135,7 @@ abstract class MessageFixtureTest extends BackupFixtureTest {
     eraseObject(sender, "delete");
     deliverMessage(sender, 2, target, 2);
     eraseObject(sender, "delete");
+    enableFormat5();
     checkSuccess(runRestore("test", sender.toString()));
   }
 

@@ -170,19 +170,18 @@ class ObjectRecoveryTest extends BackupFixtureTest {
   }
 
   @Test
-  void recoversOnlyIntoAClusterWhoseNodesSupportTheLatestFormat() {
+  void recoversOnlyIntoAClusterWhoseFormatThisReleaseWrites() {
     try (BucketSession session = openSession("test")) {
       var erasure = new Operation.EraseReplies(1);
       appendRecords(
           session, LARGE, List.of(new WriteRecord(new Position(3, 3), 1, "", 1, List.of(erasure))));
     }
     checkSuccess(runBackup());
-    createClusterIdentity("other");
+    createClusterIdentity("other", 4);
 
-    String memberKey = addEarlierMember("other");
-    checkFailure(runRestore("other", "board/large"), "old does not support it");
+    checkFailure(runRestore("other", "board/large"), "'tenure enable-format 5'");
     assertThat(listKeys("other", HEAD_KEY)).isEmpty();
-    deleteKey("other", memberKey);
+    checkSuccess(runOnPrefix("other", "enable-format", "5"));
     checkSuccess(runRestore("other", "board/large"));
 
     assertThat(readHistory("other", "board/large")).isEqualTo(readHistory("test", "board/large"));

@@ -17,7 +17,6 @@ import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.core.storage.maintenance.OwnerResolver;
-import dev.tenure.wire.FormatVersion;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,9 +60,7 @@ class RecoveryAfterLossTest extends BackupFixtureTest {
     Path file = Files.writeString(directory.resolve("large.jsonl"), createLine("large", "new"));
     try (BucketSession session = openSession("test")) {
       var witness = new HeadWitness(5, Position.START, null, 3);
-      session.runOperation(
-          onDone ->
-              witness.store(session.getBucketClient(), LARGE_KEY, FormatVersion.BASELINE, onDone));
+      session.runOperation(onDone -> witness.store(session.getBucketClient(), LARGE_KEY, onDone));
 
       checkSuccess(run("import", file.toString()));
       checkSuccess(run("import", file.toString()));

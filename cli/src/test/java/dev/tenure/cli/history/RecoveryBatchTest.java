@@ -27,6 +27,7 @@ class RecoveryBatchTest extends MessageFixtureTest {
   @BeforeEach
   void createObjects() {
     createClusterWithFormat(3);
+    enableFormat5();
     appendValue("first");
     appendRecord(FAILING, 1, new Operation.Put("large", new byte[100_000]));
   }
@@ -45,10 +46,9 @@ class RecoveryBatchTest extends MessageFixtureTest {
   void uploadsNothingIfAnotherObjectHasARecordOfAHigherFormat() {
     appendRecord(FAILING, 1, new Operation.EraseReplies(1));
     checkSuccess(runBackup());
-    createClusterIdentity("other");
+    createClusterIdentity("other", 4);
 
-    addEarlierMember("other");
-    checkFailure(runRestore("other", "board/large", "board/failing"), "old does not support it");
+    checkFailure(runRestore("other", "board/large", "board/failing"), "'tenure enable-format 5'");
 
     assertThat(listKeys("other", HistoryKeys.BLOB_PREFIX)).isEmpty();
   }

@@ -49,6 +49,7 @@ class ResumedCreationTest extends MessageFixtureTest {
   @BeforeEach
   void createObjects() {
     createClusterWithFormat(4);
+    enableFormat5();
     sendMessage(ORIGIN, SENDER, 1);
     message = sendMessage(SENDER, TARGET, 1);
     appendRecord(TARGET, 1, WRITE);

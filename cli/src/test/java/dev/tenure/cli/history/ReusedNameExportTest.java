@@ -150,8 +150,7 @@ class ReusedNameExportTest extends MessageFixtureTest {
           ClusterIdentity.KEY, null, Json.encode(new ClusterIdentity(CLUSTER_ID, 1), 3));
     }
 
-    addEarlierMember("imported");
-    checkFailure(exportAndImport(), "old does not support it");
+    checkFailure(exportAndImport(), "'tenure enable-format 5'");
 
     assertThat(listKeys("imported", HistoryKeys.HEAD_PREFIX)).isEmpty();
   }

@@ -11,7 +11,6 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.SalvageBlob;
 import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.state.WriteRecord;
-import dev.tenure.wire.FormatVersion;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -123,6 +122,7 @@ class SalvageMigrationTest extends BackupFixtureTest {
     assertThat(run("salvage", "test/first", "--discard").errorOutput())
         .contains("needs --position");
 
+    enableFormat5();
     Result result = run("salvage", "test/first", "--discard", "--position", position);
 
     checkSuccess(result);
@@ -156,6 +156,7 @@ class SalvageMigrationTest extends BackupFixtureTest {
 
   @Test
   void erasesALateWriteOfADeletedObjectAfterItsRecovery() {
+    enableFormat5();
     deleteObject(FIRST_KEY);
     checkSuccess(runRestore("test", "test/first"));
     byte[] late = new WriteRecord(new Position(FIRST_EPOCH, 4), 1, "user", 1, List.of()).encode();
@@ -177,8 +178,8 @@ class SalvageMigrationTest extends BackupFixtureTest {
   }
 
   private void eraseWrites(ObjectKey key) {
+    enableFormat5();
     try (BucketSession session = openSession("test")) {
-      session.requireFormat(FormatVersion.ERASURE_LIMIT);
       session.<List<Boolean>>read(
           callback -> new SalvageStore(session.getStore()).eraseWrites(key, callback));
     }

@@ -1,8 +1,6 @@
 package dev.tenure.cli.model;
 
 import dev.tenure.core.CoreConfig;
-import dev.tenure.core.bucket.Json;
-import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.object.actor.Application;
 import dev.tenure.node.s3.BucketUrl;
 import dev.tenure.simulation.check.BucketInvariant;
@@ -80,11 +78,6 @@ final class Deployment {
     log.print("the rollout starts");
     schemaVersion = latestSchemaVersion;
     setMaxFormat(SupportedVersions.LOCAL.maxFormat());
-  }
-
-  boolean isFormatPending() {
-    return Json.findFormatVersion(fleet.getBucket().getBody(ClusterIdentity.KEY)).orElseThrow()
-        < SupportedVersions.LOCAL.maxFormat();
   }
 
   private void setMaxFormat(int maxFormat) {

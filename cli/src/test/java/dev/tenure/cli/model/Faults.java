@@ -20,12 +20,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Injects one fault at a time. Each method blocks its coroutine until the fault has ended. */
 final class Faults {
-  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofMinutes(2);
 
   /** The two requests that store a witness after its head. */
   private static final Duration WITNESS_LAG = Duration.ofMillis(200);
@@ -140,15 +138,7 @@ final class Faults {
   private void shutDown(SimulatedNode node) {
     coroutines.waitUntil(node + " is ready", node::isReady, Deployment.PROGRESS_TIMEOUT);
     log.print("%s shuts down", node);
-    var completion = new CompletableFuture<Void>();
-    node.shutDown(() -> completion.complete(null));
-    if (!coroutines.waitFor(completion, SHUTDOWN_TIMEOUT)
-        && node.isRunning()
-        && deployment.isFormatPending()) {
-      // Its salvage waits for the format, so --shutdown-timeout ends the process.
-      log.countPath("shutdown_timed_out");
-      node.kill();
-    }
+    node.shutDown(() -> {});
     coroutines.waitUntil(
         node + " has shut down", () -> !node.isRunning(), Deployment.PROGRESS_TIMEOUT);
   }

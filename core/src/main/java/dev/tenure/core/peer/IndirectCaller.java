@@ -28,17 +28,12 @@ public final class IndirectCaller {
   /**
    * The way to {@code target}, which is direct if {@code intermediary} is null.
    *
-   * @param clockOffsetNanos a lower bound of the target's monotonic clock minus this node's; null
-   *     if its release does not tell
-   * @param isEarlierRelease whether the target's echo is that of release 0.3.0 or earlier
+   * @param clockOffsetNanos a lower bound of the target's monotonic clock minus this node's, if
+   *     {@link #findPath} has found the path
    */
-  public record Path(
-      Address target,
-      @Nullable Peer intermediary,
-      @Nullable Long clockOffsetNanos,
-      boolean isEarlierRelease) {
+  public record Path(Address target, @Nullable Peer intermediary, long clockOffsetNanos) {
     public Path(Address target, @Nullable Peer intermediary) {
-      this(target, intermediary, null, true);
+      this(target, intermediary, 0);
     }
   }
 
@@ -62,7 +57,10 @@ public final class IndirectCaller {
     return new ByteWriter().writeLong(scheduler.getMonotonicNanos());
   }
 
-  /** Returns the reply to an empty {@link Service#ECHO}. Release 0.3.0 lacks its last byte. */
+  /**
+   * Returns the reply to an empty {@link Service#ECHO}. A node of protocol 4 requires its last
+   * byte.
+   */
   public static ByteWriter createPathReply(Scheduler scheduler) {
     return createEchoReply(scheduler).writeBoolean(true);
   }
@@ -122,13 +120,8 @@ public final class IndirectCaller {
   }
 
   private Path addClockOffset(Path path, ByteReader echo) {
-    return echo.hasRemaining()
-        ? new Path(
-            path.target(),
-            path.intermediary(),
-            echo.readLong() - scheduler.getMonotonicNanos(),
-            !echo.hasRemaining())
-        : path;
+    return new Path(
+        path.target(), path.intermediary(), echo.readLong() - scheduler.getMonotonicNanos());
   }
 
   private void forwardCall(ByteReader request, Consumer<ByteWriter> reply) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param connectionId the id by which the application knows the connection
  * @param position the owner's epoch, and the sequence of its last write, when it saved the state
- * @param openOrder null in a log, and from an owner of an earlier release, which ignores it
+ * @param openOrder null in a log
  * @param lastNumberAtOpen the client's last applied Send when the socket attached, or 0
  */
 public record SavedConnection(

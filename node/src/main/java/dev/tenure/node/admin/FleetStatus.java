@@ -6,7 +6,6 @@ import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Peer;
 import java.util.List;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -15,8 +14,7 @@ import tools.jackson.databind.JsonNode;
  * @param nodes each answering node's {@link NodeStatus}, as JSON, because its version may differ
  * @param unreachableNodes the names of members that did not answer
  * @param unspreadLogOwners the nodes whose logs are in fewer zones than the active nodes allow
- * @param reportedLossCount the reports of nodes. It and the next two are null in the document of an
- *     earlier release.
+ * @param reportedLossCount the reports of nodes.
  * @param unverifiedPositionCount the reports of clients
  * @param neededDisks if {@code errors} is empty, every other disk is safe to discard
  */
@@ -27,9 +25,9 @@ public record FleetStatus(
     List<LeaseSummary> leases,
     List<String> unspreadLogOwners,
     List<LossRecord> losses,
-    @Nullable Integer reportedLossCount,
-    @Nullable Integer unverifiedPositionCount,
-    @Nullable List<ReportedLosses.DamagedObject> damagedObjects,
+    int reportedLossCount,
+    int unverifiedPositionCount,
+    List<ReportedLosses.DamagedObject> damagedObjects,
     List<BucketStatus.NeededDisk> neededDisks,
     List<String> errors) {
 

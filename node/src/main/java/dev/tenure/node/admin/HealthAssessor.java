@@ -111,17 +111,8 @@ final class HealthAssessor {
         new NodeHealth(
             name,
             conditions.isEmpty() ? FleetHealth.READY : String.join(", ", conditions),
-            countOwnWrites(cluster.path("log")),
+            cluster.at("/log/unuploadedCount").asLong(0),
             statusIndex));
-  }
-
-  /** An earlier release reports only offsets, each of which holds any number of writes. */
-  private static @Nullable Long countOwnWrites(JsonNode log) {
-    if (log.has("unuploadedCount")) {
-      return log.path("unuploadedCount").asLong(0);
-    }
-
-    return log.path("appendedEnd").equals(log.path("uploadedEnd")) ? 0L : null;
   }
 
   private static String describeUnreadyState(JsonNode cluster) {
@@ -167,12 +158,6 @@ final class HealthAssessor {
   private @Nullable Long countFollowedWrites(UUID diskId) {
     Map<String, Long> countsByLog = new HashMap<>();
     for (JsonNode status : statuses) {
-      JsonNode ownLog = status.at("/core/cluster/log");
-      if (ownLog.isObject() && !ownLog.has("unuploadedCount")) {
-        // An earlier release counts offsets.
-        continue;
-      }
-
       for (JsonNode log : status.at("/core/cluster/followedLogs")) {
         if (log.path("ownerDiskId").asString("").equals(diskId.toString())) {
           countsByLog.merge(

@@ -207,7 +207,7 @@ public final class NodeOptions {
       names = "--max-format",
       paramLabel = "VERSION",
       description =
-          "Keeps a rollback possible: no higher stored format is enabled while this node runs, and deletions, purges and salvage wait. Default: the latest.")
+          "The stored format of a cluster that this node creates. 'tenure enable-format' refuses a higher one while this node runs. Default: the latest.")
   @Nullable Integer maxFormat;
 
   @Option(

@@ -78,7 +78,7 @@ function showSummary(fleet, nodes) {
     'Client connections': sumNodes((node) => node.gateway?.connectionCount),
     'Writes not in bucket': isCountComplete ? writeCount : `${writeCount} + unknown`,
     'Declared losses': fleet.errors.length > 0 ? 'unknown' : fleet.losses.length,
-    'Reported losses': fleet.errors.length > 0 ? 'unknown' : (fleet.reportedLossCount ?? 'unknown'),
+    'Reported losses': fleet.errors.length > 0 ? 'unknown' : fleet.reportedLossCount,
   };
   const tiles = Object.entries(figures).map(([label, value]) =>
     createElement('div', createElement('dt', label), createElement('dd', value.toLocaleString())),

@@ -14,7 +14,6 @@ import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.simulation.check.Violation;
 import dev.tenure.simulation.objects.BucketAccess;
 import dev.tenure.simulation.port.BucketStore;
-import dev.tenure.wire.FormatVersion;
 import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;
@@ -89,11 +88,7 @@ class BucketInvariantTest {
     access.<Boolean>await(
         callback ->
             HeadWitness.of(tombstone)
-                .store(
-                    access.store.getBucket(),
-                    ObjectKey.of(FIRST),
-                    FormatVersion.ERASURE_LIMIT,
-                    callback));
+                .store(access.store.getBucket(), ObjectKey.of(FIRST), callback));
 
     if (hadTombstone) {
       assertDoesNotThrow(() -> bucket.delete(key));

@@ -19,7 +19,6 @@ import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.objects.BucketAccess;
 import dev.tenure.simulation.port.BucketStore;
-import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.FormatVersion;
 import java.time.Duration;
 import java.util.List;
@@ -49,12 +48,11 @@ class DrainSalvageTest extends DamageFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "the nodes that still run")
   void shutsDownWithWritesToSalvageWhileTheLatestFormatCannotBeEnabled() {
     StoredFormats.restartWithFormat(objects, FormatVersion.MIN_ENABLED, FormatVersion.MIN_ENABLED);
     objects.post(FIRST, "put a 1");
     SimulatedNode owner = objects.findOwner(FIRST);
-    StoredFormats.restartNode(objects, owner, FormatVersion.ERASURE_LIMIT);
+    StoredFormats.restartNode(objects, owner, FormatVersion.V6);
     Map<String, byte[]> earlierHead = writeAndRemoveHead(5);
     objects.post(FIRST, "put a 2");
     assertThat(objects.findOwner(FIRST)).isEqualTo(owner);

@@ -172,30 +172,12 @@ class ErasureTest {
   }
 
   @Test
-  void handlerPurgeEnablesItsFormatAndErasesStoredReplies() {
+  void handlerPurgeErasesStoredRepliesInThePreviousFormat() {
     String script = PUT_SECRET + ";get";
-    StoredFormats.restartWithFormat(objects, FormatVersion.BASELINE, FormatVersion.ERASURE_LIMIT);
+    StoredFormats.restartWithFormat(objects, FormatVersion.MIN_ENABLED, FormatVersion.V6);
     objects.request(FIRST, "POST", script, "key", null);
 
     assertThat(objects.post(FIRST, "erase").status()).isEqualTo(200);
-
-    objects.waitUntil("the purge is done", () -> objects.getEventCount("history_purged") > 0);
-    assertThat(findCopies()).doesNotContain("heads", "history");
-    assertThat(objects.request(FIRST, "POST", script, "key", null).body())
-        .contains("reply_erased")
-        .doesNotContain(SECRET);
-  }
-
-  @Test
-  void handlerPurgeFinishesWithoutAClientOnceEveryNodeSupportsItsFormat() {
-    String script = PUT_SECRET + ";get";
-    StoredFormats.restartWithFormat(objects, FormatVersion.MIN_ENABLED, FormatVersion.MIN_ENABLED);
-    objects.request(FIRST, "POST", script, "key", null);
-    assertThat(objects.post(FIRST, "erase").status()).isEqualTo(200);
-    objects.runFor(Duration.ofMinutes(2));
-    assertThat(objects.getEventCount("history_purged")).isZero();
-
-    StoredFormats.restartOneByOne(objects, FormatVersion.ERASURE_LIMIT);
 
     objects.waitUntil("the purge is done", () -> objects.getEventCount("history_purged") > 0);
     assertThat(findCopies()).doesNotContain("heads", "history");

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.storage.history.HistoryPoint;
-import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.SupportedVersions;
 import java.time.Duration;
@@ -15,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** An upgraded cluster keeps the previous format until an operation needs the latest. */
+/** An upgraded cluster keeps the previous format until an operator enables the latest. */
 class FormatEnablingTest {
   private static final int PREVIOUS_FORMAT = FormatVersion.MIN_ENABLED;
   private static final int LATEST_FORMAT = SupportedVersions.LOCAL.maxFormat();
@@ -46,47 +45,44 @@ class FormatEnablingTest {
 
   @ParameterizedTest
   @MethodSource("listErasures")
-  void firstErasureEnablesTheLatestFormat(ObjectCommand command) {
+  void erasesInThePreviousFormat(ObjectCommand command) {
     StoredFormats.restartWithFormat(objects, PREVIOUS_FORMAT, LATEST_FORMAT);
     objects.post(FIRST, "put a 1");
 
     assertThat(objects.executeCommand(FIRST, command)).isInstanceOf(ObjectCommand.Done.class);
 
-    assertThat(StoredFormats.readEnabledFormat(objects)).isEqualTo(LATEST_FORMAT);
-  }
-
-  @ParameterizedTest
-  @MethodSource("listErasures")
-  void refusedErasureNeitherRunsNorEnablesTheFormatLater(ObjectCommand command) {
-    StoredFormats.restartWithFormat(objects, PREVIOUS_FORMAT, LATEST_FORMAT);
-    SimulatedNode limited = objects.fleet.getNodes().getLast();
-    StoredFormats.restartNode(objects, limited, PREVIOUS_FORMAT);
-    objects.post(FIRST, "put a 1");
-
-    assertThat(objects.executeCommand(FIRST, command).toString())
-        .contains("needs stored format", "REFUSED");
-
-    StoredFormats.restartNode(objects, limited, LATEST_FORMAT);
     objects.runFor(Duration.ofMinutes(1));
-    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1");
     assertThat(StoredFormats.findHighestStoredFormat(objects)).isEqualTo(PREVIOUS_FORMAT);
   }
 
   @Test
-  void selfDeletionWaitsForTheLastNodeAndKeepsItsAppliedWork() {
-    StoredFormats.restartWithFormat(objects, PREVIOUS_FORMAT, PREVIOUS_FORMAT);
+  void selfDeletionFinishesInThePreviousFormatAndKeepsItsAppliedWork() {
+    StoredFormats.restartWithFormat(objects, PREVIOUS_FORMAT, LATEST_FORMAT);
     objects.request(FIRST, "POST", "put a 1", "key", null);
-    assertThat(objects.post(FIRST, "delete-object").status()).isEqualTo(200);
-    objects.runFor(Duration.ofMinutes(2));
-    assertThat(objects.getEventCount("format_awaited")).isPositive();
-    assertThat(objects.get(FIRST, "get").body()).startsWith("object_deleted");
-    assertThat(StoredFormats.findHighestStoredFormat(objects)).isEqualTo(PREVIOUS_FORMAT);
 
-    StoredFormats.restartOneByOne(objects, LATEST_FORMAT);
+    assertThat(objects.post(FIRST, "delete-object").status()).isEqualTo(200);
 
     objects.waitUntil("the object is deleted", () -> objects.readHead(FIRST).isTombstone());
     assertThat(objects.request(FIRST, "POST", "put a 1", "key", null).body())
         .startsWith("deduplication_expired");
     assertThat(objects.get(FIRST, "get").body()).isEmpty();
+    assertThat(StoredFormats.findHighestStoredFormat(objects)).isEqualTo(PREVIOUS_FORMAT);
+  }
+
+  @Test
+  void runningNodesAdoptAnEnabledFormat() {
+    StoredFormats.restartWithFormat(objects, PREVIOUS_FORMAT, LATEST_FORMAT);
+    assertThat(listAdoptedFormats()).containsOnly(PREVIOUS_FORMAT);
+
+    StoredFormats.storeEnabledFormat(objects, LATEST_FORMAT);
+    objects.runFor(Duration.ofSeconds(13));
+
+    assertThat(listAdoptedFormats()).containsOnly(LATEST_FORMAT);
+  }
+
+  private List<Integer> listAdoptedFormats() {
+    return objects.fleet.getNodes().stream()
+        .map(node -> node.getCore().getContext().enabledFormat().getVersion())
+        .toList();
   }
 }

@@ -22,7 +22,6 @@ import dev.tenure.simulation.fleet.DataDirectory;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.objects.BucketAccess;
 import dev.tenure.testing.ExpectedFailure;
-import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.ServerFrame;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -452,17 +451,6 @@ public class InheritanceTest extends DamageFixture {
     assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1");
     assertThat(objects.readHead(FIRST).claim().explainsAbsence(position)).isTrue();
     checkAppliedSalvage(true, "a=13");
-  }
-
-  @Test
-  void namesNoHeirBeforeTheFormatIsEnabled() {
-    objects = startFleet(1, Duration.ofSeconds(60));
-    StoredFormats.restartWithFormat(objects, FormatVersion.MIN_ENABLED, FormatVersion.SUCCESSION);
-    objects.post(FIRST, "append a 1");
-    restartAll();
-
-    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1");
-    assertThat(objects.getEventCount("object_inherited")).isZero();
   }
 
   /** Restarts the fleet, and runs {@code commands} while no head can be written. */

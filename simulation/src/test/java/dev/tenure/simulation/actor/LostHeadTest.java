@@ -10,7 +10,6 @@ import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.simulation.fleet.SimulatedNode;
-import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ServerFrame;
 import java.time.Duration;
@@ -159,7 +158,7 @@ class LostHeadTest extends DamageFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {4, 5})
+  @ValueSource(ints = {5, 6})
   void createsNoSecondOwnerBesideAStalledOneThatHasOnlyRead(int format) {
     StoredFormats.restartWithFormat(objects, format, format);
     objects.post(FIRST, "put a 1");
@@ -182,7 +181,6 @@ class LostHeadTest extends DamageFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "the head beside a running owner")
   void createsNoSecondOwnerBesideAStalledOneWithoutAPermit() {
     objects.post(FIRST, "put a 1");
     SimulatedNode owner = objects.findOwner(FIRST);

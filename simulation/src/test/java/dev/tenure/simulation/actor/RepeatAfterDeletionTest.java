@@ -194,8 +194,8 @@ class RepeatAfterDeletionTest {
   }
 
   @Test
-  void continuesABatchWhoseDeletionEnablesTheFormat() {
-    restartWithoutAppliedWork();
+  void continuesABatchWithADeletionInThePreviousFormat() {
+    restartInPreviousFormat();
 
     checkBatchWithDeletion();
   }
@@ -204,7 +204,7 @@ class RepeatAfterDeletionTest {
   void keepsTheInboxInATombstoneBeforeTheNodesHavePolledTheEnabledFormat() {
     BucketStore bucket = fleet.fleet.getBucket();
     byte[] enabled = bucket.getBody(ClusterIdentity.KEY);
-    restartWithoutAppliedWork();
+    restartInPreviousFormat();
     fleet.post(SECOND, "send first put a 1");
     fleet.runFor(Duration.ofSeconds(1));
 
@@ -218,7 +218,7 @@ class RepeatAfterDeletionTest {
   void keepsTheInboxIfTheFormatIsEnabledDuringTheDeletion() {
     BucketStore bucket = fleet.fleet.getBucket();
     byte[] enabled = bucket.getBody(ClusterIdentity.KEY);
-    restartWithoutAppliedWork();
+    restartInPreviousFormat();
     fleet.post(SECOND, "send first put a 1");
     fleet.runFor(Duration.ofSeconds(1));
     fleet.setUnavailablePrefix(HistoryKeys.getHeadKey(ObjectKey.of(FIRST)));
@@ -235,7 +235,7 @@ class RepeatAfterDeletionTest {
 
   @Test
   void refusesAnIdempotencyKeyOfADeletedObjectBeforeTheFormatIsEnabled() {
-    restartWithoutAppliedWork();
+    restartInPreviousFormat();
     fleet.request(FIRST, "POST", "put a 1", "key", null);
 
     checkRepeatAfterDeletion("put a 1", "key");
@@ -294,9 +294,8 @@ class RepeatAfterDeletionTest {
     assertThat(fleet.get(FIRST, "get").body()).as("the state after the repeat").isEmpty();
   }
 
-  private void restartWithoutAppliedWork() {
-    StoredFormats.restartWithFormat(
-        fleet, FormatVersion.APPLIED_WORK - 1, FormatVersion.ERASURE_LIMIT);
+  private void restartInPreviousFormat() {
+    StoredFormats.restartWithFormat(fleet, FormatVersion.MIN_ENABLED, FormatVersion.V6);
   }
 
   private void waitUntilReleased() {

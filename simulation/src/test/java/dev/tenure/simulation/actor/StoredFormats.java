@@ -3,10 +3,8 @@ package dev.tenure.simulation.actor;
 import dev.tenure.core.CoreConfig;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterIdentity;
-import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketStore;
-import java.util.List;
 
 /** Puts a fleet into the states of an upgrade. */
 final class StoredFormats {
@@ -14,20 +12,8 @@ final class StoredFormats {
 
   /** Restarts a fleet that has no objects yet, as if {@code enabledFormat} had been its format. */
   static void restartWithFormat(ObjectFleet objects, int enabledFormat, int maxFormat) {
-    BucketStore bucket = objects.fleet.getBucket();
-    var identity = ClusterIdentity.decode(bucket.getBody(ClusterIdentity.KEY));
     objects.fleet.getNodes().forEach(SimulatedNode::kill);
-    bucket.put(
-        ClusterIdentity.KEY,
-        bucket.getEtag(ClusterIdentity.KEY),
-        Json.encode(identity, enabledFormat));
-    for (String key : List.copyOf(bucket.listKeys(Lease.PREFIX))) {
-      Lease lease = Lease.decode(key, bucket.getBody(key));
-      bucket.put(
-          key,
-          bucket.getEtag(key),
-          lease.transitionTo(lease.state(), lease.writerId(), lease.closure(), null).encode());
-    }
+    storeEnabledFormat(objects, enabledFormat);
     setMaxFormat(objects, maxFormat);
     objects.fleet.getNodes().forEach(SimulatedNode::start);
     objects.waitUntilSettled();
@@ -45,9 +31,11 @@ final class StoredFormats {
     objects.waitUntilSettled();
   }
 
-  static int readEnabledFormat(ObjectFleet objects) {
-    return Json.findFormatVersion(objects.fleet.getBucket().getBody(ClusterIdentity.KEY))
-        .orElseThrow();
+  static void storeEnabledFormat(ObjectFleet objects, int format) {
+    BucketStore bucket = objects.fleet.getBucket();
+    var identity = ClusterIdentity.decode(bucket.getBody(ClusterIdentity.KEY));
+    bucket.put(
+        ClusterIdentity.KEY, bucket.getEtag(ClusterIdentity.KEY), Json.encode(identity, format));
   }
 
   /** Returns the highest version that an envelope or a JSON document in the bucket states. */

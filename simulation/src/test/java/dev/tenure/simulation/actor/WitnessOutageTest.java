@@ -22,7 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** R12, R18 and R19: owners change while witnesses cannot be written, in formats 4 and 5. */
+/** R12, R18 and R19: owners change while witnesses cannot be written, in formats 5 and 6. */
 class WitnessOutageTest extends DamageFixture {
   enum Change {
     NONE,
@@ -39,9 +39,9 @@ class WitnessOutageTest extends DamageFixture {
         .flatMap(
             change ->
                 Stream.of(
-                    Arguments.of(change, 4, false),
                     Arguments.of(change, 5, false),
-                    Arguments.of(change, 5, true)));
+                    Arguments.of(change, 6, false),
+                    Arguments.of(change, 6, true)));
   }
 
   @ParameterizedTest
@@ -54,7 +54,7 @@ class WitnessOutageTest extends DamageFixture {
     nodes.forEach(node -> node.getBucketFaults().conflictingPrefix = HeadWitness.PREFIX);
     assertThat(objects.post(FIRST, "put b 2").status()).isEqualTo(200);
 
-    changeOwner(change, format);
+    changeOwner(change);
     if (isBucketDown) {
       nodes.forEach(node -> node.getBucketFaults().outage = BucketFaults.Outage.HANG);
     }
@@ -101,7 +101,7 @@ class WitnessOutageTest extends DamageFixture {
   }
 
   /** Returns once the head has a new epoch, in which only an heir can run the object. */
-  private void changeOwner(Change change, int format) {
+  private void changeOwner(Change change) {
     boolean isInheritance =
         change == Change.INHERITANCE || change == Change.FAILURE_AFTER_INHERITANCE;
     SimulatedNode owner = objects.findOwner(FIRST);
@@ -122,7 +122,7 @@ class WitnessOutageTest extends DamageFixture {
     objects.runFor(Duration.ofMillis(200));
     assertThat(objects.findResidentOwner(FIRST).isPresent())
         .as("an owner runs")
-        .isEqualTo(isInheritance && format == 5);
+        .isEqualTo(isInheritance);
     if (change == Change.FAILURE_AFTER_MOVE
         || change == Change.FAILURE_AFTER_FAILOVER
         || change == Change.FAILURE_AFTER_INHERITANCE) {

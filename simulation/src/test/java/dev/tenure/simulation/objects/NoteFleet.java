@@ -28,7 +28,6 @@ import dev.tenure.simulation.fleet.SimulatedClient;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.fleet.SimulationConfigs;
 import dev.tenure.simulation.port.World;
-import dev.tenure.wire.SupportedVersions;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -70,14 +69,7 @@ final class NoteFleet {
   }
 
   NoteFleet(int nodeCount, ActivationConfig activation) {
-    this(nodeCount, activation, SupportedVersions.LOCAL.maxFormat());
-  }
-
-  NoteFleet(int nodeCount, ActivationConfig activation, int maxFormat) {
-    this(
-        nodeCount,
-        SimulationConfigs.createDefaultConfig().cluster().withMaxFormat(maxFormat),
-        activation);
+    this(nodeCount, SimulationConfigs.createDefaultConfig().cluster(), activation);
   }
 
   NoteFleet(int nodeCount, ClusterConfig cluster, ActivationConfig activation) {

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.api.ObjectId;
 import dev.tenure.client.protocol.CallResult;
 import dev.tenure.client.protocol.SessionListener;
+import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.log.segment.Segment;
-import dev.tenure.core.object.claim.ActivationConfig;
 import dev.tenure.simulation.fleet.SimulatedClient;
 import dev.tenure.simulation.fleet.SimulatedNode;
-import dev.tenure.wire.FormatVersion;
+import dev.tenure.simulation.port.BucketStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,8 +20,7 @@ class TakeoverOrderScenarioTest {
   @ParameterizedTest(name = "the sockets are at the dead node: {0}; it has heirs: {1}")
   @CsvSource({"true, false", "false, false", "true, true", "false, true"})
   void writesPassTheIdleObjectsOfADeadNode(boolean areSocketsAtOwner, boolean hasHeirs) {
-    int format = hasHeirs ? FormatVersion.SUCCESSION : FormatVersion.MIN_ENABLED;
-    var notes = new NoteFleet(3, ActivationConfig.createDefault(), format);
+    var notes = new NoteFleet(3);
     SimulatedNode dead = notes.fleet.getNodes().getFirst();
     var clients = new ArrayList<SimulatedClient>();
     // An heir waits for no bucket write, and starts 300 objects in the time of one failover.
@@ -45,7 +44,11 @@ class TakeoverOrderScenarioTest {
     }
     // Some objects have moved toward their sockets by now.
     int lostCount = NoteFleet.getStatus(dead).residentCount();
+    String leaseKey = Lease.getKey(dead.getLogStatus().incarnation());
     dead.kill();
+    if (!hasHeirs) {
+      forbidHeirs(notes.fleet.getBucket(), leaseKey);
+    }
     notes.fleet.runFor(Duration.ofSeconds(3));
     long startedCount = notes.getEventCount("state_prefetched");
     assertThat(startedCount).isLessThanOrEqualTo(64);
@@ -71,5 +74,13 @@ class TakeoverOrderScenarioTest {
     notes.fleet.runFor(Duration.ofSeconds(2));
     assertThat(notes.getEventCount(startEvent)).isEqualTo(lostCount);
     assertThat(results).hasSize(10);
+  }
+
+  private static void forbidHeirs(BucketStore bucket, String leaseKey) {
+    Lease lease = Lease.decode(leaseKey, bucket.getBody(leaseKey));
+    bucket.put(
+        leaseKey,
+        bucket.getEtag(leaseKey),
+        lease.transitionTo(lease.state(), lease.writerId(), lease.closure(), null).encode());
   }
 }

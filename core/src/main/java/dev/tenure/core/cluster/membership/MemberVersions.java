@@ -6,6 +6,7 @@ import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.wire.MalformedDataException;
+import dev.tenure.wire.PeerProtocol;
 import dev.tenure.wire.SupportedVersions;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -14,6 +15,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What a member's release supports, from the body of its key in {@code members/}.
@@ -29,26 +32,65 @@ public record MemberVersions(Member member, Optional<SupportedVersions> versions
   }
 
   /**
-   * Reports the members that share no peer protocol with this release. Keys with one ETag have one
-   * body, so a fleet of one release takes one read.
+   * Reports the members that cannot run beside this release: those that share no peer protocol with
+   * it, and those of release 0.3.0 or earlier, which state protocol 4 too but store no permit.
    */
   public static void findIncompatible(BucketClient bucket, Consumer<List<Member>> callback) {
     bucket.listAll(
         MemberKeys.PREFIX,
         entries ->
-            findCompatibleEtags(
+            findWithoutSharedProtocol(
                 bucket,
                 entries,
-                etags ->
-                    readBodies(
+                foreign ->
+                    findWithoutPermit(
                         bucket,
-                        entries.stream().filter(entry -> !etags.contains(entry.etag())).toList(),
-                        read ->
+                        entries,
+                        outdated ->
                             callback.accept(
-                                read.stream()
-                                    .filter(each -> !each.isCompatible())
-                                    .map(MemberVersions::member)
+                                Stream.concat(foreign.stream(), outdated.stream())
+                                    .distinct()
                                     .toList()))));
+  }
+
+  private static void findWithoutPermit(
+      BucketClient bucket, List<Bucket.Entry> entries, Consumer<List<Member>> callback) {
+    List<Member> earlier =
+        entries.stream()
+            .flatMap(entry -> MemberKeys.parseKey(entry.key()).stream())
+            .filter(member -> !member.peer().speaksProtocol(PeerProtocol.V5))
+            .toList();
+    if (earlier.isEmpty()) {
+      callback.accept(earlier);
+      return;
+    }
+    bucket.listAll(
+        OwnershipPermit.PREFIX,
+        permits -> {
+          Set<String> keys = permits.stream().map(Bucket.Entry::key).collect(Collectors.toSet());
+          callback.accept(
+              earlier.stream()
+                  .filter(member -> !keys.contains(OwnershipPermit.getKey(member.incarnation())))
+                  .toList());
+        });
+  }
+
+  /** Keys with one ETag have one body, so a fleet of one release takes one read. */
+  private static void findWithoutSharedProtocol(
+      BucketClient bucket, List<Bucket.Entry> entries, Consumer<List<Member>> callback) {
+    findCompatibleEtags(
+        bucket,
+        entries,
+        etags ->
+            readBodies(
+                bucket,
+                entries.stream().filter(entry -> !etags.contains(entry.etag())).toList(),
+                read ->
+                    callback.accept(
+                        read.stream()
+                            .filter(each -> !each.isCompatible())
+                            .map(MemberVersions::member)
+                            .toList())));
   }
 
   private static void findCompatibleEtags(

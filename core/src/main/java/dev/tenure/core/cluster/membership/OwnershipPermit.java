@@ -17,11 +17,13 @@ import org.jspecify.annotations.Nullable;
  * object is accepted before the grant is stored. Thread: the log's loop, except for {@link #read}.
  */
 public final class OwnershipPermit {
+  static final String PREFIX = "permits/";
+
   public enum State {
     /** The incarnation has been withdrawn since its start. */
     WITHHELD,
     GRANTED,
-    /** The incarnation is of release 0.3.0 or earlier. */
+    /** The incarnation is drained, the bucket has lost the key, or its release stored none. */
     ABSENT
   }
 
@@ -39,7 +41,7 @@ public final class OwnershipPermit {
   }
 
   public static String getKey(IncarnationId incarnation) {
-    return "permits/" + incarnation;
+    return PREFIX + incarnation;
   }
 
   public static void read(

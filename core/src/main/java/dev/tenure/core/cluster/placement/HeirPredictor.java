@@ -9,7 +9,6 @@ import dev.tenure.core.model.Peer;
 import dev.tenure.core.model.Rendezvous;
 import dev.tenure.core.model.Succession;
 import dev.tenure.core.model.Succession.HeirLog;
-import dev.tenure.wire.FormatVersion;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -79,9 +78,7 @@ public record HeirPredictor(NodeContext context, Predicate<Member> canHost) {
   }
 
   private Stream<FormerMember> streamFormerMembers() {
-    return context.enabledFormat().getVersion() < FormatVersion.SUCCESSION
-        ? Stream.empty()
-        : context.cluster().getFormerMembers().stream().filter(FormerMember::mayHaveHeirs);
+    return context.cluster().getFormerMembers().stream().filter(FormerMember::mayHaveHeirs);
   }
 
   private boolean isOnLocalDisk(FormerMember former) {

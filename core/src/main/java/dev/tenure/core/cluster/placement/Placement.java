@@ -154,7 +154,7 @@ public final class Placement {
    * Whether {@code member} has joined after its revocation, and has reported nothing since, or that
    * it has withdrawn: it then neither accepts nor holds an object.
    */
-  public boolean mayBeCutOff(Member member) {
+  private boolean mayBeCutOff(Member member) {
     LoadReport report = balancer.getExchange().findReport(member);
     return revokedPeers.get(member.peer()) != null
         && (report == null || (!report.isAccepting() && report.load() == 0));

@@ -95,16 +95,14 @@ final class IndexFiles {
                     block -> adoptBlock(file, block.filter(_ -> hasDirectoryMemory()), callback)));
   }
 
-  /** An earlier release would never delete the files, and the journal needs the space more. */
+  /** The journal needs the space more than these files do. */
   boolean isWritable() {
     return isWritableForRecovery() && context.copies().getSpareDiskBytes() > 0;
   }
 
   /** A closed log may use the reserve of the disk, because only its drain frees the journal. */
   boolean isWritableForRecovery() {
-    return cluster.enabledFormat().isLatest()
-        && context.copies().hasRecoveryDiskSpace()
-        && hasDirectoryMemory();
+    return context.copies().hasRecoveryDiskSpace() && hasDirectoryMemory();
   }
 
   private boolean hasDirectoryMemory() {

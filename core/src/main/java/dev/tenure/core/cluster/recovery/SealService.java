@@ -25,8 +25,7 @@ final class SealService {
    * @param complete whether the copy that the lease names on this disk may vote
    * @param endOffset above every append that any copy on this disk has accepted
    * @param run the first entries at or after the requested offset
-   * @param isUnproven the copy would be complete, but is in a file copy of its directory. A node
-   *     with peer protocol 3 does not read this last field.
+   * @param isUnproven the copy would be complete, but is in a file copy of its directory.
    */
   record Reply(
       boolean complete, long endOffset, LogPoint uploaded, EntryRun run, boolean isUnproven) {
@@ -64,11 +63,10 @@ final class SealService {
                 sealAndRead(
                     StoredLease.read(request),
                     request.readVarint(),
-                    request.hasRemaining() ? request.readVarint() : Long.MAX_VALUE,
+                    request.readVarint(),
                     result -> context.cluster().scheduler().runUrgently(result::encode, reply)));
   }
 
-  /** Release 0.3.0 neither sends nor reads {@code maxBytes}, and replies with up to 4 MiB. */
   static ByteWriter encodeRequest(StoredLease revoked, long fromOffset, int maxBytes) {
     return revoked.write(new ByteWriter()).writeVarint(fromOffset).writeVarint(maxBytes);
   }

@@ -241,8 +241,7 @@ final class TailService {
   private void serve(ByteReader message, Consumer<ByteWriter> reply) {
     PageRequest request = PageRequest.read(message);
     boolean mayLoad = message.readBoolean();
-    // An earlier release does not send it, and never runs beside a repaired log.
-    boolean expectsCompleteLog = message.hasRemaining() && message.readBoolean();
+    boolean expectsCompleteLog = message.readBoolean();
     long deadlineNanos = cluster.getNowNanos() + LOADING_REPLY_NANOS;
     Cancellable loadingReply =
         cluster
@@ -399,8 +398,7 @@ final class TailService {
         case LOADING -> requestPage();
         case INCOMPLETE -> {
           cluster.events().recordEvent("tail_server_incomplete");
-          // An earlier release does not send the flag.
-          boolean hasJournal = page.hasRemaining() && page.readBoolean();
+          boolean hasJournal = page.readBoolean();
           getServers().recordIncomplete(server, hasJournal ? Coverage.JOURNAL : Coverage.PARTIAL);
           requestPage();
         }

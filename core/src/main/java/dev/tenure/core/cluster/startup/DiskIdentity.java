@@ -4,15 +4,11 @@ import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterIdentity;
-import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.model.RandomIds;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Disk;
 import dev.tenure.core.port.Scheduler;
-import dev.tenure.core.storage.history.BatchStore;
-import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.MalformedDataException;
-import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -48,8 +44,7 @@ public record DiskIdentity(UUID clusterId, UUID diskId) {
     var client =
         new BucketClient(
             bucket, scheduler, random, MAX_CONCURRENT_REQUESTS, BucketClient.Urgency.HEDGED);
-    new Loader(journalDisk, client, scheduler, random, maxFormat, new HashSet<>(), callback)
-        .readDisk();
+    new Loader(journalDisk, client, scheduler, random, maxFormat, callback).readDisk();
   }
 
   private record Loader(
@@ -58,7 +53,6 @@ public record DiskIdentity(UUID clusterId, UUID diskId) {
       Scheduler scheduler,
       RandomGenerator random,
       int maxFormat,
-      Set<Lease> expiredLeases,
       Consumer<Result> callback) {
     void readDisk() {
       disk.readFile(
@@ -83,16 +77,7 @@ public record DiskIdentity(UUID clusterId, UUID diskId) {
             if (found.isPresent()) {
               joinCluster(stored, found.get());
             } else if (stored == null) {
-              // An import of release 0.3.0 leaves heads of its format in a prefix without a
-              // cluster.
-              bucket.listPage(
-                  BatchStore.PREFIX,
-                  "",
-                  batches ->
-                      createCluster(
-                          batches.entries().isEmpty()
-                              ? maxFormat
-                              : Math.max(maxFormat, FormatVersion.ERASURE_LIMIT)));
+              createCluster();
             } else {
               refuse(
                   "the data directory belongs to cluster %s, but the bucket has no %s"
@@ -101,12 +86,12 @@ public record DiskIdentity(UUID clusterId, UUID diskId) {
           });
     }
 
-    private void createCluster(int formatVersion) {
+    private void createCluster() {
       byte[] body =
           Json.encode(
               new ClusterIdentity(
                   RandomIds.createId(random), Math.max(1, scheduler.getWallMillis())),
-              formatVersion);
+              maxFormat);
       new ConditionalWriter(bucket).write(ClusterIdentity.KEY, null, body, _ -> readCluster(null));
     }
 
@@ -120,15 +105,8 @@ public record DiskIdentity(UUID clusterId, UUID diskId) {
           () -> ClusterIdentity.decode(found.body()),
           cluster -> {
             if (stored == null || stored.clusterId().equals(cluster.clusterId())) {
-              new UpgradeGate(
-                      bucket,
-                      scheduler,
-                      random,
-                      expired -> {
-                        expiredLeases.addAll(expired);
-                        finishLoading(stored, cluster, found);
-                      })
-                  .pollMembers(Set.copyOf(expiredLeases));
+              new UpgradeGate(bucket, scheduler, random, () -> finishLoading(stored, cluster))
+                  .pollMembers(Set.of());
             } else {
               refuse(
                   "the data directory belongs to cluster %s, but the bucket holds cluster %s"
@@ -137,17 +115,8 @@ public record DiskIdentity(UUID clusterId, UUID diskId) {
           });
     }
 
-    /** Raises an older cluster to the lowest format that this release writes. */
-    private void finishLoading(
-        @Nullable DiskIdentity stored, ClusterIdentity cluster, Bucket.Found found) {
-      if (Json.findFormatVersion(found.body()).orElseThrow() < FormatVersion.MIN_ENABLED) {
-        new ConditionalWriter(bucket)
-            .write(
-                ClusterIdentity.KEY,
-                found.etag(),
-                Json.encode(cluster, FormatVersion.MIN_ENABLED),
-                _ -> readCluster(stored));
-      } else if (stored == null) {
+    private void finishLoading(@Nullable DiskIdentity stored, ClusterIdentity cluster) {
+      if (stored == null) {
         writeDisk(cluster);
       } else {
         callback.accept(new Loaded(stored, cluster));

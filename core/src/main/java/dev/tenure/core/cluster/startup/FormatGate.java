@@ -4,12 +4,10 @@ import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.ClusterIdentity;
-import dev.tenure.core.cluster.EnabledFormat;
 import dev.tenure.core.model.RandomIds;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.SupportedVersions;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -26,11 +24,9 @@ public final class FormatGate {
   private static final Logger LOGGER = LoggerFactory.getLogger(FormatGate.class);
   private static final int MAX_FORMAT = SupportedVersions.LOCAL.maxFormat();
   private static final int POLLS_PER_REVOCATION_TIMEOUT = 3;
-  private static final long ENABLE_RETRY_NANOS = 2_000_000_000;
 
   private final ClusterContext context;
   private final Consumer<String> onRefused;
-  private List<String> loggedObstacles = List.of();
 
   /** {@code onRefused} gets a message for the operator, and must end the process. */
   public FormatGate(ClusterContext context, Consumer<String> onRefused) {
@@ -38,15 +34,20 @@ public final class FormatGate {
     this.onRefused = onRefused;
   }
 
-  /** Returns why this release must not write to the cluster, if its enabled format is too new. */
+  /** Returns why this release must not write to the cluster, if it lacks the enabled format. */
   public static Optional<String> findRefusal(byte[] clusterBody) {
     int version = Json.findFormatVersion(clusterBody).orElse(MAX_FORMAT);
-    return version <= MAX_FORMAT
-        ? Optional.empty()
-        : Optional.of(
-            ("%s: the enabled format version is %d, but this release reads versions up to %d; use"
-                    + " a newer release")
-                .formatted(ClusterIdentity.KEY, version, MAX_FORMAT));
+    if (version > MAX_FORMAT) {
+      return Optional.of(
+          "%s: the enabled format version is %d, but this release reads versions up to %d; use a newer release"
+              .formatted(ClusterIdentity.KEY, version, MAX_FORMAT));
+    }
+    if (version < FormatVersion.MIN_ENABLED) {
+      return Optional.of(
+          "%s: the enabled format version is %d, but this release writes versions from %3$d on; stop all nodes, and run 'tenure enable-format %3$d', which cannot be undone"
+              .formatted(ClusterIdentity.KEY, version, FormatVersion.MIN_ENABLED));
+    }
+    return Optional.empty();
   }
 
   /** Decides on an incarnation whose member key is stored. */
@@ -58,51 +59,14 @@ public final class FormatGate {
             found -> found.ifPresentOrElse(stored -> checkFormat(stored, onAdmitted), onAdmitted));
   }
 
-  /**
-   * Follows {@code cluster.json} for as long as this release has a format that is not enabled, and
-   * enables that format once an operation waits for it.
-   */
+  /** Follows {@code cluster.json} for as long as this release has a format that is not enabled. */
   public void schedulePoll() {
-    schedulePoll(context.getNowNanos());
-  }
-
-  private void schedulePoll(long lastPollNanos) {
     if (!context.enabledFormat().isEnabled(MAX_FORMAT)) {
-      context.scheduler().schedule(EnabledFormat.POLL_NANOS, () -> pollIfDue(lastPollNanos));
+      context
+          .scheduler()
+          .schedule(
+              context.config().getRevocationNanos() / POLLS_PER_REVOCATION_TIMEOUT, this::poll);
     }
-  }
-
-  private void pollIfDue(long lastPollNanos) {
-    long elapsedNanos = context.getNowNanos() - lastPollNanos;
-    // A request is taken even while it cannot be served, so that it does not outlast an operation
-    // that is refused meanwhile. An operation that still waits repeats it.
-    if (context.enabledFormat().takeRequest()
-        && (loggedObstacles.isEmpty() || elapsedNanos >= ENABLE_RETRY_NANOS)) {
-      FormatProposal.enableFormat(
-          context.leaseBucket(),
-          context.random(),
-          FormatVersion.ERASURE_LIMIT,
-          this::handleObstacles);
-    } else if (elapsedNanos
-        >= context.config().getRevocationNanos() / POLLS_PER_REVOCATION_TIMEOUT) {
-      poll();
-    } else {
-      schedulePoll(lastPollNanos);
-    }
-  }
-
-  private void handleObstacles(List<String> obstacles) {
-    if (!obstacles.isEmpty()) {
-      context.events().recordEvent("format_awaited");
-    }
-    if (!obstacles.isEmpty() && !obstacles.equals(loggedObstacles)) {
-      LOGGER.warn(
-          "deletions, purges and salvage wait for a stored format: formatVersion={}, obstacles={}",
-          MAX_FORMAT,
-          obstacles);
-    }
-    loggedObstacles = obstacles;
-    poll();
   }
 
   private void poll() {

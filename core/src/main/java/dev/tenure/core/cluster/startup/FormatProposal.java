@@ -7,12 +7,14 @@ import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.membership.MemberVersions;
 import dev.tenure.core.model.Countdown;
+import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.RandomIds;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.wire.MalformedDataException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -37,11 +39,14 @@ public final class FormatProposal {
   /**
    * Enables {@code formatVersion} if every member supports it. It reports the obstacles, or none
    * once the format is enabled. Concurrent callers share one proposal.
+   *
+   * @param ignored incarnations that are no obstacle
    */
   public static void enableFormat(
       BucketClient bucket,
       RandomGenerator random,
       int formatVersion,
+      Set<IncarnationId> ignored,
       Consumer<List<String>> callback) {
     bucket.get(
         ClusterIdentity.KEY,
@@ -65,6 +70,7 @@ public final class FormatProposal {
           findObstacles(
               bucket,
               formatVersion,
+              ignored,
               obstacles -> {
                 if (obstacles.isEmpty()) {
                   new ConditionalWriter(bucket)
@@ -72,7 +78,7 @@ public final class FormatProposal {
                           ClusterIdentity.KEY,
                           found.orElseThrow().etag(),
                           nextBody,
-                          _ -> enableFormat(bucket, random, formatVersion, callback));
+                          _ -> enableFormat(bucket, random, formatVersion, ignored, callback));
                 } else {
                   callback.accept(obstacles);
                 }
@@ -82,11 +88,13 @@ public final class FormatProposal {
 
   /**
    * Reports a sentence for each member that does not support {@code formatVersion}, unless its
-   * lease is revoked. Such an incarnation never serves again, and the drain of its log may need the
-   * format.
+   * lease is revoked. Such an incarnation never serves again.
    */
   public static void findObstacles(
-      BucketClient bucket, int formatVersion, Consumer<List<String>> callback) {
+      BucketClient bucket,
+      int formatVersion,
+      Set<IncarnationId> ignored,
+      Consumer<List<String>> callback) {
     var obstacles = new TreeSet<String>();
     MemberVersions.readAll(
         bucket,
@@ -95,6 +103,7 @@ public final class FormatProposal {
                 members.stream()
                     .filter(entry -> !entry.supportsFormat(formatVersion))
                     .map(MemberVersions::member)
+                    .filter(member -> !ignored.contains(member.incarnation()))
                     .toList(),
                 (member, onRead) ->
                     bucket.get(
@@ -103,7 +112,7 @@ public final class FormatProposal {
                           if (!isRevoked(member, found)) {
                             obstacles.add(
                                 member.peer().name()
-                                    + " does not support it, so upgrade that node and remove its --max-format, or if it has stopped, wait until another node has revoked its lease");
+                                    + " does not support it, so stop that node, or restart it with this release and without --max-format");
                           }
                           onRead.run();
                         }),

@@ -13,15 +13,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Delays a start while a node runs that shares no peer protocol version with this one. Beside it,
- * this node would claim objects that the other nodes cannot reach.
+ * Delays a start while a node runs of a release that cannot run beside this one. Beside it, this
+ * node would claim objects that the other nodes cannot reach.
  *
  * <p>Invariant: this process changes nothing in the cluster until the lease of every such node has
  * ended, or has been unchanged for its duration while the bucket accepted writes. Thread: the log's
@@ -35,15 +34,10 @@ final class UpgradeGate {
   private final BucketClient bucket;
   private final Scheduler scheduler;
   private final RandomGenerator random;
-  private final Consumer<Set<Lease>> onPassed;
+  private final Runnable onPassed;
   private long lastLogNanos;
 
-  /** {@code onPassed} gets the expired leases. */
-  UpgradeGate(
-      BucketClient bucket,
-      Scheduler scheduler,
-      RandomGenerator random,
-      Consumer<Set<Lease>> onPassed) {
+  UpgradeGate(BucketClient bucket, Scheduler scheduler, RandomGenerator random, Runnable onPassed) {
     this.bucket = bucket;
     this.scheduler = scheduler;
     this.random = random;
@@ -72,7 +66,7 @@ final class UpgradeGate {
 
   private void evaluateLeases(List<Lease> activeLeases, Set<Lease> expiredLeases) {
     if (expiredLeases.containsAll(activeLeases)) {
-      onPassed.accept(expiredLeases);
+      onPassed.run();
       return;
     }
 

@@ -30,18 +30,9 @@ final class LogCapacity {
     this.uploader = uploader;
   }
 
-  /**
-   * The floor moves late and in large steps after an outage, so a backlog may double meanwhile.
-   *
-   * @param isLatestFormat false while an earlier release, which loads the whole log into its heap,
-   *     may take over this disk
-   */
-  void updateLimits(
-      long newFollowerBytes,
-      boolean isBucketStalled,
-      boolean newHasDiskSpace,
-      boolean isLatestFormat) {
-    maxLogBytes = newHasDiskSpace && isLatestFormat ? config.maxLogBytes() : config.heapLogBytes();
+  /** The floor moves late and in large steps after an outage, so a backlog may double meanwhile. */
+  void updateLimits(long newFollowerBytes, boolean isBucketStalled, boolean newHasDiskSpace) {
+    maxLogBytes = newHasDiskSpace ? config.maxLogBytes() : config.heapLogBytes();
     followerBytes = newFollowerBytes;
     hasDiskSpace = newHasDiskSpace;
     long doubledBytes = 2 * getExcessBytes();

@@ -280,8 +280,7 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
             .min()
             .orElse(Long.MAX_VALUE),
         isLeaseSlow || isUploadStalled() || isBucketFailing,
-        copies.getSpareDiskBytes() > 0,
-        context.enabledFormat().isLatest());
+        copies.getSpareDiskBytes() > 0);
     if (capacity.isNearlyFull() || phase == Phase.EMPTYING) {
       context.cleanupBucket().expediteBackground();
     }

@@ -60,9 +60,9 @@ final class HistoryPurge {
   }
 
   private void startIfRequested() {
-    if (isRequested() && !isRunning) {
+    if (isRequested() && !isRunning && !actor.isStopping()) {
       isRunning = true;
-      actor.getOwned().requireLatestFormat(this::runPurge);
+      runPurge();
     }
   }
 

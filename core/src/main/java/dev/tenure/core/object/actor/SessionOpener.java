@@ -116,7 +116,6 @@ final class SessionOpener {
                   actor.submitOutput(new Effect.Frame(session, ready, 0));
                 }
               };
-          // A gateway of an earlier release forwards neither field.
           if (hello.moveTicket() == 0 && hello.socketId() != 0) {
             admitHedge(actor, session, sendReady);
           } else {

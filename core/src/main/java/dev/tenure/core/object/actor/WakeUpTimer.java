@@ -43,7 +43,6 @@ final class WakeUpTimer {
   /** Only a stopped object is restored, so once this is false it stays so. */
   private boolean hasRestoreNotice = true;
 
-  private boolean isErasureDue;
   private boolean isErasing;
   private Cancellable timer = Cancellable.NONE;
   private boolean isArmed;
@@ -77,13 +76,11 @@ final class WakeUpTimer {
     hasRestoreNotice = hasRestoreNotice && RestoreNotices.findOldest(state) != null;
     hasConnectionMarks = ConnectionMarks.hasMarks(state);
     hasOutboxEntries = state.scanOutbox(0).hasNext();
-    if (!isErasureDue && !hasOutboxEntries && isDeleted) {
-      isErasureDue = true;
-      actor.getOwned().requireLatestFormat(this::startErasure);
+    if (!isErasing && !hasOutboxEntries && isDeleted) {
+      startErasure();
     }
     if (isDeleted && !wasDeleted && !isErasing) {
-      // The erasure would close the sockets, but its wait for the outbox or the format is
-      // unbounded.
+      // The erasure would close the sockets, but its wait for the outbox is unbounded.
       runAfterOutput(() -> actor.getSessions().endAll(true));
     }
   }

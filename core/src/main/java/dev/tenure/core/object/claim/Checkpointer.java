@@ -160,14 +160,13 @@ final class Checkpointer {
 
   /**
    * Whether any takeover before the next checkpoint writes a wake-up entry, also after a declared
-   * loss. The takeover of an earlier release would leave the head's indexed time as it is.
+   * loss.
    */
   boolean isWakeUpInTail() {
-    return firstWakeUpOffset < ownership.getLog().getUploadedEnd()
-        && ownership.getHost().node().enabledFormat().isLatest();
+    return firstWakeUpOffset < ownership.getLog().getUploadedEnd();
   }
 
-  /** The next checkpoint stores the limit, if its format is enabled. */
+  /** The next checkpoint stores the limit. */
   void raisePurgeLimit(ErasureLimit limit) {
     purgeLimit = purgeLimit.mergeWith(limit);
   }
@@ -178,11 +177,7 @@ final class Checkpointer {
 
   /** Whether a checkpoint would add records to the head, or raise its erasure limit. */
   boolean hasUnstoredChanges() {
-    return getBufferedBytes() > 0 || !stored.head().erasureLimit().includes(getStorableLimit());
-  }
-
-  private ErasureLimit getStorableLimit() {
-    return ownership.getHost().node().enabledFormat().isLatest() ? purgeLimit : ErasureLimit.NONE;
+    return getBufferedBytes() > 0 || !stored.head().erasureLimit().includes(purgeLimit);
   }
 
   StoredHead getStoredHead() {
@@ -286,10 +281,8 @@ final class Checkpointer {
             });
   }
 
-  /** A drain of an earlier release would not store a deferred witness. */
   private boolean mayDeferWitness(Head previous, Head head) {
     return isUploading()
-        && ownership.getHost().node().enabledFormat().isLatest()
         && !mayDropBlobs(previous.manifest(), head)
         && HeadWitness.of(head).differsOnlyInWrites(HeadWitness.of(previous));
   }
@@ -349,7 +342,7 @@ final class Checkpointer {
     firstBufferedOffset = NO_OFFSET;
     firstWakeUpOffset = NO_OFFSET;
     int loggedSchemaVersion = schemaVersion;
-    ErasureLimit loggedLimit = getStorableLimit();
+    ErasureLimit loggedLimit = purgeLimit;
     ObjIntConsumer<Manifest> writeHead =
         (manifest, editSchemaVersion) -> {
           Head head =

@@ -173,11 +173,6 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
   }
 
   @Override
-  public void requireLatestFormat(Runnable onEnabled) {
-    host.node().enabledFormat().requireLatest(host.scheduler(), this::isRunning, onEnabled);
-  }
-
-  @Override
   public ObjectState getState() {
     return requireNonNull(state, "the object hibernates or has ended");
   }
@@ -433,11 +428,10 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
    * nothing if the object stops first.
    */
   public void storeErasureLimit(ErasureLimit purged, Consumer<Head> callback) {
-    requireLatestFormat(
-        () -> {
-          checkpointer.raisePurgeLimit(purged);
-          checkpoint(ResidentObject.NO_WAKE_UP, () -> callback.accept(getHead()));
-        });
+    if (isRunning()) {
+      checkpointer.raisePurgeLimit(purged);
+      checkpoint(ResidentObject.NO_WAKE_UP, () -> callback.accept(getHead()));
+    }
   }
 
   /** Releases the object, and adds the records of {@code edit} in the same CAS. */

@@ -82,7 +82,6 @@ public record HeadReplacer(HostContext<?> host, HistoryStore store, ObjectKey ob
       Pending<Optional<Bucket.Found>> prefetched,
       Runnable onConfirmed,
       Consumer<Result> onUnconfirmed) {
-    int format = host.node().enabledFormat().getVersion();
     Consumer<Boolean> onResult =
         isConfirmed -> {
           if (isConfirmed) {
@@ -95,7 +94,7 @@ public record HeadReplacer(HostContext<?> host, HistoryStore store, ObjectKey ob
     prefetched.await(
         found ->
             HeadWitness.confirmHead(
-                store.getBucket(), objectKey, format, found, head, previousEpoch, onResult));
+                store.getBucket(), objectKey, found, head, previousEpoch, onResult));
   }
 
   /**

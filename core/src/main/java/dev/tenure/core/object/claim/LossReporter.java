@@ -86,12 +86,9 @@ public final class LossReporter {
             () -> reportLostWrites(position, surviving, evidence, onStored));
   }
 
-  /** Keeps the encoded {@code records} that no head has, once the cluster's format allows that. */
+  /** Keeps the encoded {@code records} that no head has. */
   public void salvageRecords(List<byte[]> records, Runnable onStored) {
-    host.node()
-        .enabledFormat()
-        .requireLatest(
-            host.scheduler(), () -> host.salvageStore().storeRecords(objectKey, records, onStored));
+    host.salvageStore().storeRecords(objectKey, records, onStored);
   }
 
   /**

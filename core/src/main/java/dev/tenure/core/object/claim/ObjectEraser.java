@@ -99,7 +99,6 @@ public final class ObjectEraser {
         .store(
             host.node().objectBucket(),
             objectKey,
-            host.node().enabledFormat().getVersion(),
             () -> host.salvageStore().eraseWrites(objectKey, callback));
   }
 

@@ -38,9 +38,6 @@ public interface OwnedObject {
 
   ReplicatedLog getLog();
 
-  /** Runs {@code onEnabled} once the latest stored format is enabled, unless the object stops. */
-  void requireLatestFormat(Runnable onEnabled);
-
   /** Returns the state. It is not available between a hibernation and {@link #loadState}. */
   ObjectState getState();
 
@@ -148,9 +145,6 @@ public interface OwnedObject {
   /** Starts a release (R14), which calls {@link ResidentObject#stop}. */
   void release();
 
-  /**
-   * Stops the object, replaces its head with a tombstone, and erases its history. The latest format
-   * must be enabled.
-   */
+  /** Stops the object, replaces its head with a tombstone, and erases its history. */
   void delete();
 }

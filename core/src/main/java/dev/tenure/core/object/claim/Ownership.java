@@ -15,7 +15,6 @@ import dev.tenure.core.port.ExpiringMap;
 import dev.tenure.core.port.SlicedVisit;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.ByteWriter;
-import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.Limits;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -266,10 +265,6 @@ public final class Ownership<R extends ResidentObject> {
    *     never runs if the log ends first.
    */
   public void commitStopRecord(ObjectKey objectKey, long epoch, Consumer<Runnable> onCommitted) {
-    if (host.node().enabledFormat().getVersion() < FormatVersion.SUCCESSION) {
-      onCommitted.accept(() -> {});
-      return;
-    }
     var record =
         new WriteRecord(new Position(epoch, 1), host.scheduler().getWallMillis(), "", 0, List.of());
     long offset = log.append(objectKey.getStopKey(), ByteWriter.wrap(record.encode()));

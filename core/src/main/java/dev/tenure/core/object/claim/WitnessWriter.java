@@ -81,7 +81,6 @@ public final class WitnessWriter {
     isStored.await(_ -> pendingWrites.remove(objectKey, isStored));
     isStored.await(_ -> onResolved.run());
     BucketClient bucket = node.backgroundBucket();
-    int format = node.enabledFormat().getVersion();
     Consumer<Runnable> confirm =
         onEnded -> {
           isStored.await(_ -> onEnded.run());
@@ -89,7 +88,7 @@ public final class WitnessWriter {
               HeadWitness.PREFIX + objectKey,
               found ->
                   HeadWitness.confirmHead(
-                      bucket, objectKey, format, found, head, senderEpoch, isStored::complete));
+                      bucket, objectKey, found, head, senderEpoch, isStored::complete));
         };
     node.scheduler().schedule(TRANSFER_DELAY_NANOS, () -> limiter.submit(confirm));
   }
@@ -121,7 +120,7 @@ public final class WitnessWriter {
   }
 
   private void storeWitness(ObjectKey objectKey, HeadWitness witness, Consumer<Boolean> callback) {
-    witness.store(node.backgroundBucket(), objectKey, node.enabledFormat().getVersion(), callback);
+    witness.store(node.backgroundBucket(), objectKey, callback);
   }
 
   public boolean isBusy() {

@@ -110,12 +110,12 @@ public final class OwnerSearch {
         .messenger()
         .registerCall(
             Service.OWNER_SEARCH,
-            (sender, request, reply) -> {
+            (_, request, reply) -> {
               ObjectId objectId = Fields.readObjectId(request);
               ClaimedObject<?> object = findObject.apply(objectId);
               boolean isHeadAbsent = request.readBoolean();
-              // The sender may be an intermediary. Releases up to 0.3.0 name no process.
-              UUID processId = request.hasRemaining() ? request.readUuid() : sender.processId();
+              // The sender may be an intermediary.
+              UUID processId = request.readUuid();
               if (object != null && isHeadAbsent) {
                 object.rewriteHead();
               } else if (isHeadAbsent) {
@@ -316,7 +316,7 @@ public final class OwnerSearch {
               permittedPeers.add(member);
               askOnAnyPath(host, objectId, member, callback);
             }
-            case ABSENT -> askEarlierRelease(objectId, member, callback);
+            case ABSENT -> askOnAnyPath(host, objectId, member, callback);
           }
         };
     askDirectly(
@@ -356,19 +356,6 @@ public final class OwnerSearch {
     started.await(callback);
     permitReads.put(member, started);
     read.accept(started::complete);
-  }
-
-  /** Nothing shows that such a member has withdrawn, so it is skipped if it seems cut off. */
-  private void askEarlierRelease(ObjectId objectId, Member member, Consumer<Answer> callback) {
-    if (host.placement().mayBeCutOff(member)) {
-      callback.accept(Answer.NOT_OWNER);
-    } else {
-      askOnAnyPath(
-          host,
-          objectId,
-          member,
-          answer -> callback.accept(answer == Answer.SILENT ? Answer.NOT_OWNER : answer));
-    }
   }
 
   private static void askOnAnyPath(

@@ -138,18 +138,13 @@ public final class ObjectHost<R extends ResidentObject>
     ObjectEraser.registerHandler(host);
     host.factory()
         .setDeletionHandler(
-            (key, revision, maxEpoch, callback) -> {
-              if (host.node().enabledFormat().requestLatest()) {
+            (key, revision, maxEpoch, callback) ->
                 ObjectEraser.finishDeletion(
                     host,
                     key,
                     revision,
                     maxEpoch,
-                    result -> callback.accept(result instanceof HistoryResult.Success<?>));
-              } else {
-                callback.accept(false);
-              }
-            });
+                    result -> callback.accept(result instanceof HistoryResult.Success<?>)));
     OwnerSearch.registerHandler(
         host,
         this::findObject,

@@ -90,7 +90,7 @@ final class CommandRouter<R extends ResidentObject> {
                     Fields.readObjectId(request),
                     Fields.readCount(request),
                     ObjectCommand.read(request),
-                    request.hasRemaining() ? request.readLong() : createDeadline(),
+                    request.readLong(),
                     result -> reply.accept(CommandResults.encodeResult(result))));
   }
 
@@ -187,17 +187,8 @@ final class CommandRouter<R extends ResidentObject> {
         Address.ofObject(member.peer(), id),
         otherPeers,
         path -> {
-          if (path.filter(IndirectCaller.Path::isEarlierRelease).isPresent()
-              && command.isUnknownToEarlierRelease()) {
-            String message =
-                "node %s, which should run %s, has release 0.3.0, which lacks this command or option; upgrade that node"
-                    .formatted(member.peer(), id);
-            callback.accept(new Failed(HostError.of(ErrorCode.UNAVAILABLE, message)));
-          } else if (path.isPresent()) {
-            Long offsetNanos = path.get().clockOffsetNanos();
-            if (offsetNanos != null) {
-              request.writeLong(deadlineNanos + offsetNanos);
-            }
+          if (path.isPresent()) {
+            request.writeLong(deadlineNanos + path.get().clockOffsetNanos());
             List<Member> pathMembers =
                 members.stream()
                     .filter(

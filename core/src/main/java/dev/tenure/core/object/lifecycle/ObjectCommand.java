@@ -56,11 +56,6 @@ public sealed interface ObjectCommand {
 
   record Failed(HostError error) implements Result {}
 
-  /** Whether a node of release 0.3.0 drops it without an answer. */
-  default boolean isUnknownToEarlierRelease() {
-    return this instanceof Release || (this instanceof Restore restore && restore.isForced());
-  }
-
   default void write(ByteWriter writer) {
     switch (this) {
       case Restore(HistoryPoint point, boolean isForced) ->
@@ -89,7 +84,7 @@ public sealed interface ObjectCommand {
       case 2 -> new Delete();
       case 3 -> new DeliverSalvage(Fields.readList(reader, ByteReader::readBytes));
       // Peer protocol 3 neither writes nor reads the field.
-      case 4 -> new ApplySalvage(reader.hasRemaining() && reader.readBoolean());
+      case 4 -> new ApplySalvage(reader.readBoolean());
       case 5 -> new RequestDeletion();
       case 6 ->
           new ApplySalvage(reader.readBoolean(), Fields.readList(reader, PositionRange::read));

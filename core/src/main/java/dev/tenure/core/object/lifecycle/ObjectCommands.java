@@ -4,7 +4,6 @@ import static dev.tenure.core.object.lifecycle.CommandResults.createUnknown;
 import static dev.tenure.core.object.lifecycle.CommandResults.withValue;
 
 import dev.tenure.api.ObjectId;
-import dev.tenure.core.cluster.EnabledFormat;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
 import dev.tenure.core.object.claim.ClaimedObject;
@@ -21,9 +20,7 @@ import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
-import dev.tenure.wire.SupportedVersions;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: the object's shard.
  */
 public final class ObjectCommands<R extends ResidentObject> {
-  private static final long FORMAT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   private final HostContext<R> host;
   private final CommandRouter<R> router;
@@ -78,43 +74,12 @@ public final class ObjectCommands<R extends ResidentObject> {
           timeout.cancel();
           callback.accept(result);
         });
-    requireFormat(
-        command,
-        outcome::complete,
-        () ->
-            new HeadCheck(host.urgentStore(), ObjectKey.of(id))
-                .classifyHead(
-                    withValue(
-                        outcome::complete,
-                        status ->
-                            handleHead(id, command, deadlineNanos, status, outcome::complete))));
-  }
 
-  /** Refuses an erasure if its stored format cannot be enabled in time. */
-  private void requireFormat(
-      ObjectCommand command, Consumer<Result> onRefused, Runnable onEnabled) {
-    EnabledFormat format = host.node().enabledFormat();
-    if (!needsFormat(command)) {
-      onEnabled.run();
-      return;
-    }
-    var isEnabled = new Pending<Boolean>();
-    host.scheduler().schedule(FORMAT_TIMEOUT_NANOS, () -> isEnabled.complete(false));
-    format.requireLatest(
-        host.scheduler(), () -> !isEnabled.isComplete(), () -> isEnabled.complete(true));
-    String message =
-        "a deletion or a purge needs stored format %1$d, which could not be enabled; 'tenure enable-format %1$d' names the obstacles"
-            .formatted(SupportedVersions.LOCAL.maxFormat());
-    Runnable refuse =
-        () -> onRefused.accept(new Failed(HostError.of(ErrorCode.UNAVAILABLE, message)));
-    isEnabled.await(result -> (result ? onEnabled : refuse).run());
-  }
-
-  private boolean needsFormat(ObjectCommand command) {
-    return !host.node().enabledFormat().isLatest()
-        && (command instanceof ObjectCommand.Delete
-            || command instanceof ObjectCommand.RequestDeletion
-            || command instanceof ObjectCommand.Purge);
+    new HeadCheck(host.urgentStore(), ObjectKey.of(id))
+        .classifyHead(
+            withValue(
+                outcome::complete,
+                status -> handleHead(id, command, deadlineNanos, status, outcome::complete)));
   }
 
   private void handleHead(
@@ -157,14 +122,6 @@ public final class ObjectCommands<R extends ResidentObject> {
       ObjectCommand command,
       long deadlineNanos,
       Consumer<Result> callback) {
-    if (needsFormat(command)) {
-      // The object may move during the wait.
-      requireFormat(
-          command,
-          callback,
-          () -> router.route(object.getId(), 1, command, deadlineNanos, callback));
-      return;
-    }
     if (object.isRunning()
         && (command instanceof ObjectCommand.RequestDeletion
             || command instanceof ObjectCommand.Purge)) {

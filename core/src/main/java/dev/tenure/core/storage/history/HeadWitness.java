@@ -5,8 +5,6 @@ import dev.tenure.api.Position;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.bucket.Envelope;
-import dev.tenure.core.bucket.Json;
-import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.port.Bucket;
@@ -18,7 +16,6 @@ import dev.tenure.wire.MalformedDataException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -261,20 +258,15 @@ public record HeadWitness(
     return inherited.extendTo(first, heir, true);
   }
 
-  /**
-   * Stores this witness, unless the bucket has one that is as far.
-   *
-   * @param enabledFormat the highest format that the caller knows to be enabled
-   */
-  public void store(BucketClient bucket, ObjectKey objectKey, int enabledFormat, Runnable onDone) {
-    store(bucket, objectKey, enabledFormat, _ -> onDone.run());
+  /** Stores this witness, unless the bucket has one that is as far. */
+  public void store(BucketClient bucket, ObjectKey objectKey, Runnable onDone) {
+    store(bucket, objectKey, _ -> onDone.run());
   }
 
   /** {@code callback} gets false if the bucket's witness has a later epoch. */
-  public void store(
-      BucketClient bucket, ObjectKey objectKey, int enabledFormat, Consumer<Boolean> callback) {
+  public void store(BucketClient bucket, ObjectKey objectKey, Consumer<Boolean> callback) {
     String key = PREFIX + objectKey;
-    bucket.get(key, found -> replace(bucket, key, enabledFormat, found, _ -> false, callback));
+    bucket.get(key, found -> replace(bucket, key, found, _ -> false, callback));
   }
 
   /**
@@ -289,7 +281,6 @@ public record HeadWitness(
   public static void confirmHead(
       BucketClient bucket,
       ObjectKey objectKey,
-      int enabledFormat,
       Optional<Bucket.Found> expected,
       Head head,
       long previousEpoch,
@@ -297,11 +288,11 @@ public record HeadWitness(
     Predicate<HeadWitness> isRefusing =
         stored ->
             stored.isAheadOf(head) || (stored.lacksEpochOf(head) && stored.epoch > previousEpoch);
-    of(head).replace(bucket, PREFIX + objectKey, enabledFormat, expected, isRefusing, callback);
+    of(head).replace(bucket, PREFIX + objectKey, expected, isRefusing, callback);
   }
 
   /**
-   * Makes the heads before {@code head} count as damaged, if format 5 is enabled.
+   * Makes the heads before {@code head} count as damaged.
    *
    * @param callback gets false if the witness is ahead of {@code head}. In a later epoch, it may
    *     confirm the claim of an earlier head that the bucket has put back.
@@ -312,42 +303,17 @@ public record HeadWitness(
     HeadWitness witness = createForCollection(head);
     bucket.get(
         key,
-        found -> {
-          IntConsumer store =
-              format ->
-                  witness.replace(
-                      bucket, key, format, found, stored -> stored.isAheadOf(head), callback);
-          if (decode(found).hasBaselineFormat()) {
-            readEnabledFormat(bucket, store);
-          } else {
-            store.accept(FormatVersion.ERASURE_LIMIT);
-          }
-        });
-  }
-
-  private static void readEnabledFormat(BucketClient bucket, IntConsumer callback) {
-    bucket.get(
-        ClusterIdentity.KEY,
-        found ->
-            callback.accept(
-                Json.findFormatVersion(found.map(Bucket.Found::body).orElse(new byte[0]))
-                    .orElse(FormatVersion.BASELINE)));
+        found -> witness.replace(bucket, key, found, stored -> stored.isAheadOf(head), callback));
   }
 
   /** Like {@link #store}, without the read, for an object that probably has no witness. */
   public void create(BucketClient bucket, ObjectKey objectKey, Runnable onDone) {
-    create(bucket, objectKey, FormatVersion.ERASURE_LIMIT, onDone);
-  }
-
-  public void create(BucketClient bucket, ObjectKey objectKey, int enabledFormat, Runnable onDone) {
-    replace(
-        bucket, PREFIX + objectKey, enabledFormat, Optional.empty(), _ -> false, _ -> onDone.run());
+    replace(bucket, PREFIX + objectKey, Optional.empty(), _ -> false, _ -> onDone.run());
   }
 
   private void replace(
       BucketClient bucket,
       String key,
-      int enabledFormat,
       Optional<Bucket.Found> found,
       Predicate<HeadWitness> isRefusing,
       Consumer<Boolean> callback) {
@@ -357,10 +323,6 @@ public record HeadWitness(
       return;
     }
     HeadWitness merged = mergeWith(stored);
-    // A stored witness of the later format shows that it is enabled, before this node knows that.
-    if (enabledFormat < FormatVersion.ERASURE_LIMIT && stored.hasBaselineFormat()) {
-      merged = merged.toBaselineFormat();
-    }
     if (merged.equals(stored)) {
       callback.accept(stored.epoch <= epoch);
       return;
@@ -373,7 +335,7 @@ public record HeadWitness(
             () -> {},
             outcome -> {
               if (outcome instanceof ConditionalWriter.Superseded(Bucket.Found current)) {
-                replace(bucket, key, enabledFormat, Optional.of(current), isRefusing, callback);
+                replace(bucket, key, Optional.of(current), isRefusing, callback);
               } else {
                 callback.accept(stored.epoch <= epoch);
               }
@@ -412,12 +374,8 @@ public record HeadWitness(
         isSameEpoch && stored.firstRevision > 0 ? stored.firstRevision : firstRevision);
   }
 
-  private HeadWitness toBaselineFormat() {
-    return new HeadWitness(epoch, lastPosition, owner, baseEpoch);
-  }
-
   private boolean hasBaselineFormat() {
-    return equals(toBaselineFormat());
+    return equals(new HeadWitness(epoch, lastPosition, owner, baseEpoch));
   }
 
   private byte[] encode() {

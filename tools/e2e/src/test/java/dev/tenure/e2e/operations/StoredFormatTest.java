@@ -8,6 +8,7 @@ import dev.tenure.harness.cluster.CommandResult;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
 import dev.tenure.harness.cluster.Polling;
+import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.SupportedVersions;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -90,13 +91,13 @@ class StoredFormatTest {
   }
 
   @Test
-  void recoversEveryWriteOfFormat3AndEnablesFormat5() throws IOException, InterruptedException {
+  void recoversEveryWriteOfFormat3AndEnablesFormat6() throws IOException, InterruptedException {
     checkRecovery(3);
 
     Polling.waitUntil(
         "the earlier release's logs are drained",
         TIMEOUT,
-        () -> cluster.runBucketCommand("enable-format", "5").exitCode() == 0);
+        () -> cluster.runBucketCommand("enable-format", "6").exitCode() == 0);
 
     assertThat(sendRequest("POST", "small", "/counters/votes", "Idempotency-Key", "once"))
         .isEqualTo("1");
@@ -111,8 +112,14 @@ class StoredFormatTest {
     assertThat(cluster.runBucketCommand("export", "--allow-incomplete").requireSuccess().output())
         .contains("shape/segment")
         .doesNotContain("shape/journal");
+    LocalNode first = cluster.createNode();
     cluster.createNode();
-    cluster.createNode();
+    if (formatVersion < FormatVersion.MIN_ENABLED) {
+      first.start();
+      assertThat(first.waitForExit()).isEqualTo(1);
+      assertThat(first.readLog()).contains("'tenure enable-format 5'");
+      cluster.runBucketCommand("enable-format", "5").requireSuccess();
+    }
     cluster.startStoppedNodes();
 
     assertThat(sendRequest("GET", "small", "/shapes")).isEqualTo("{\"a\":\"Zmlyc3Q=\"}");
@@ -131,8 +138,6 @@ class StoredFormatTest {
         () -> sendRequest("POST", "small", "/counters/votes", "Idempotency-Key", "once");
 
     assertThat(repeat.get()).isEqualTo("1");
-    assertThat(cluster.runCommand("status", "--admin-url", adminUrl).output())
-        .contains("A rollback is possible");
 
     Polling.waitUntil(
         "the earlier release's logs are drained",
@@ -140,7 +145,7 @@ class StoredFormatTest {
         () -> cluster.runCommand(purge).exitCode() == 0);
 
     assertThat(cluster.runCommand("status", "--admin-url", adminUrl).output())
-        .contains("is not possible");
+        .contains("A rollback is possible");
     assertThat(repeat.get()).contains(formatVersion < 4 ? "deduplication_expired" : "reply_erased");
     assertThat(sendRequest("GET", "small", "/counters/votes")).isEqualTo("2");
     cluster.runBucketCommand("verify").requireSuccess();
