@@ -756,8 +756,10 @@ final class Activation<R extends ResidentObject> {
           "loaded state is not at the end of the history: id=%s, state=%s, head=%s"
               .formatted(id, state.getPosition(), last));
     }
-    var object = new ClaimedObject<>(ownership, id, key, claimed, new ObjectState(state), claim);
-    object.start(memory.getReservation());
+    var object =
+        new ClaimedObject<>(
+            ownership, id, key, claimed, new ObjectState(state), memory.getReservation(), claim);
+    object.start();
     return object;
   }
 

@@ -9,18 +9,17 @@ import dev.tenure.core.cluster.placement.ObjectLoad;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.InvariantViolationException;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
 import dev.tenure.core.object.claim.HeadUpdates.ReleaseKind;
 import dev.tenure.core.object.model.PurgeMarks;
 import dev.tenure.core.object.model.PurgeRequest;
-import dev.tenure.core.object.residency.HibernationImage;
-import dev.tenure.core.object.residency.LoadMemory;
 import dev.tenure.core.object.residency.ObjectMemory;
 import dev.tenure.core.object.residency.RecordSpill;
+import dev.tenure.core.object.residency.StateResidency;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.storage.history.Claim;
-import dev.tenure.core.storage.history.ErasureLimit;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryPoint;
@@ -28,8 +27,6 @@ import dev.tenure.core.storage.history.HistoryReader;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
-import dev.tenure.core.storage.history.LateRequests;
-import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.history.LostWrites;
 import dev.tenure.core.storage.history.Manifest;
 import dev.tenure.core.storage.history.RestoredState;
@@ -42,8 +39,6 @@ import dev.tenure.wire.HostError;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -54,13 +49,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The life of one claim: running, then stopping, then gone.
+ * One epoch of an object on its owner. It connects the actor, the state and the head writes, and
+ * ends them in order.
  *
  * <p>Invariant (R14): the epoch is never resumed once it stops.
  *
  * <p>Thread: the event loop.
  */
-public final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
+public final class ClaimedObject<R extends ResidentObject>
+    implements OwnedObject, StateResidency.Owner {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClaimedObject.class);
 
   private static final long SNAPSHOT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -69,14 +66,25 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
   /** How a claim ended. The last head is empty if the outcome of its CAS is unknown. */
   public record Ending(Optional<StoredHead> lastHead) {}
 
-  /** What is kept of a dropped state. */
-  private record LastMarks(
-      boolean isDeleted, PurgeRequest purge, RestoreEdit.DroppedState dropped) {
-    LastMarks(ObjectState state) {
-      this(
-          state.getSystemValue(LifecycleMarks.DELETED) != null,
-          PurgeMarks.getRequest(state),
-          new RestoreEdit.DroppedState(state));
+  private enum Phase {
+    RUNNING,
+    /** The actor starts no turn, and may still append the records of its last one. */
+    STOPPING,
+    /** No record follows. The last head is being prepared or written. */
+    STOPPED,
+    /** The actor has failed its pending work: after a fence or a failed reload, or with its log. */
+    ABORTED,
+    /** The last CAS is resolved, and the object may be claimed again. */
+    ENDED;
+
+    boolean canPrecede(Phase next) {
+      return switch (next) {
+        case RUNNING -> false;
+        case STOPPING -> this == RUNNING;
+        case STOPPED -> this == STOPPING;
+        case ABORTED -> this != ABORTED && this != ENDED;
+        case ENDED -> this == STOPPED || this == ABORTED;
+      };
     }
   }
 
@@ -90,25 +98,17 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
   private final OwnerHistoryReader reader;
   private final Pending<Ending> ending = new Pending<>();
   private final LoadMeter loadMeter;
-  private final ObjectMemory memory;
-  private final HibernationImage image;
+  private final StateResidency residency;
+  private final ObjectEdits edits;
   private final List<Long> commandDeadlines = new ArrayList<>();
   private @Nullable R resident;
   private @Nullable LossReporter lossReporter;
-  private @Nullable ObjectState state;
-  private @Nullable LastMarks lastMarks;
-  private @Nullable LoadMemory reloadMemory;
-  private long stateBytes;
+  private Phase phase = Phase.RUNNING;
   private long lastRecordMillis;
-
-  private boolean isRunning = true;
-  private boolean hasStopped;
   private boolean isCheckpointPaced;
-  private boolean isAborted;
-  private boolean hasEnded;
-  private boolean hasBackgroundTask;
-  private boolean isMarkingRequest;
-  private Set<UUID> markedHoldIds = Set.of();
+
+  /** Completes when the last task of {@link #submitBackgroundTask} has ended. */
+  private @Nullable Pending<Boolean> backgroundTask;
 
   /** {@code claim} is null unless the bucket has yet to get {@code stored} (R22). */
   public ClaimedObject(
@@ -117,6 +117,7 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
       ObjectKey key,
       StoredHead stored,
       ObjectState state,
+      Reservation stateMemory,
       @Nullable TrailingClaim claim) {
     this.ownership = ownership;
     this.host = ownership.getHost();
@@ -133,15 +134,13 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
     this.updates = new HeadUpdates(this, checkpointer, ownership, claim);
     this.reader = new OwnerHistoryReader(ownership, checkpointer, updates, retention);
     this.loadMeter = new LoadMeter(host.scheduler().getMonotonicNanos());
-    this.memory = new ObjectMemory(host.node().memory(), ownership.getMemoryTotals());
-    this.image = new HibernationImage(host.node(), host.images(), key);
-    this.state = state;
-    this.stateBytes = state.getByteSize();
+    this.edits = new ObjectEdits(this, reader);
+    this.residency = ownership.createResidency(this);
+    residency.adoptState(state, stateMemory);
     this.lastRecordMillis = state.getTimeMillis();
   }
 
-  public void start(Reservation loaded) {
-    memory.adoptState(loaded);
+  public void start() {
     ownership.addObject(this);
     resident = host.factory().createResident(this);
     measureMemory();
@@ -174,20 +173,19 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
 
   @Override
   public ObjectState getState() {
-    return requireNonNull(state, "the object hibernates or has ended");
+    return residency.getState();
   }
 
   @Override
   public void replaceState(ObjectState newState) {
-    state = newState;
-    stateBytes = newState.getByteSize();
+    residency.setState(newState);
   }
 
   @Override
   public void loadState(Runnable onLoaded) {
-    image.runAfterWrite(
+    residency.runAfterImageWrite(
         () -> {
-          if (isRunning) {
+          if (isRunning()) {
             reloadState(onLoaded, _ -> {});
           }
         });
@@ -234,12 +232,12 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
 
   @Override
   public long getSupersededBytes() {
-    return memory.getSupersededBytes();
+    return getMemory().getSupersededBytes();
   }
 
   @Override
   public void addWriteOverdraft(long byteCount) {
-    memory.addWriteOverdraft(byteCount);
+    getMemory().addWriteOverdraft(byteCount);
   }
 
   @Override
@@ -249,29 +247,12 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
 
   @Override
   public long append(WriteRecord record) {
-    // A handler may purge in each write, also in a bucket outage.
-    if (!isMarkingRequest && LifecycleMarks.requestsErasure(record)) {
-      isMarkingRequest = true;
-      new LateRequests(host.backgroundStore())
-          .markRequest(
-              key,
-              record.position(),
-              markedHoldIds,
-              holdIds -> {
-                markedHoldIds = holdIds;
-                isMarkingRequest = false;
-              });
-    }
-
+    edits.markErasureRequest(record);
     long bufferedBytes = checkpointer.getBufferedBytes();
     lastRecordMillis = record.timeMillis();
     long offset = checkpointer.append(record, getState().getByteSize());
-
-    memory.handleWrite(
-        getState().getHeapBytes(),
-        record.operations().size(),
-        checkpointer.getBufferedBytes() - bufferedBytes);
-    stateBytes = getState().getByteSize();
+    residency.handleWrite(
+        record.operations().size(), checkpointer.getBufferedBytes() - bufferedBytes);
     return offset;
   }
 
@@ -336,43 +317,9 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
         });
   }
 
-  public void findPurgeSequence(HistoryPoint point, Consumer<HistoryResult<Long>> callback) {
-    reader.findPurgeSequence(point, callback);
-  }
-
   @Override
   public void purgeHistory(PurgeRequest request, Consumer<Optional<HostError>> callback) {
-    Consumer<HistoryResult<Head>> report =
-        purged ->
-            reader.checkDamage(
-                purged,
-                result ->
-                    callback.accept(
-                        result instanceof Failure<?> failure
-                            ? Optional.of(failure.toError())
-                            : Optional.empty()));
-    updates.runPurge(
-        request,
-        result -> {
-          if (result instanceof Failure<Head> failure
-              && canRetryWithoutState(failure)
-              && ownership.getFailedPurges().get(id) == null) {
-            stopAndDropState(
-                marks ->
-                    updates.purgeAndRelease(
-                        request,
-                        request.includes(marks.purge()),
-                        marks.dropped().schemaVersion(),
-                        purged -> {
-                          if (purged instanceof Failure<Head>) {
-                            ownership.getFailedPurges().put(id, true);
-                          }
-                          report.accept(purged);
-                        }));
-          } else {
-            report.accept(result);
-          }
-        });
+    edits.purgeHistory(request, callback);
   }
 
   @Override
@@ -395,167 +342,27 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
           if (getSchemaVersion() > acceptedSchemaVersion) {
             writeRelease(ReleaseKind.URGENT);
           } else if (!ownership.isEnded()) {
-            updates.writeTransfer(target, state == null ? null : state.snapshot());
+            updates.writeTransfer(target, residency.findSnapshot());
           }
         });
   }
 
   @Override
   public void delete() {
-    stop(
-        ResidentObject.StopReason.DELETED,
-        () -> updates.writeTombstone(state == null ? null : state.snapshot()));
+    stop(ResidentObject.StopReason.DELETED, () -> updates.writeTombstone(residency.findSnapshot()));
   }
 
-  /**
-   * Keeps the history so far for each running backup or export (R20). {@code onDone} also runs if
-   * the claim ends first.
-   */
-  public void preserveForHolds(Runnable onDone) {
-    var isDone = new Pending<Boolean>();
-    isDone.await(_ -> onDone.run());
-    awaitEnding(_ -> isDone.complete(false));
-    updates.preserveBeforeRequest(() -> isDone.complete(true));
+  public ObjectEdits getEdits() {
+    return edits;
   }
 
-  /** Returns the limit of the head, with the finished purges that it does not have yet. */
-  public ErasureLimit getErasureLimit() {
-    return checkpointer.getErasureLimit();
-  }
-
-  /**
-   * Raises the erasure limit to {@code purged}, and reports the head that stores it. It reports
-   * nothing if the object stops first.
-   */
-  public void storeErasureLimit(ErasureLimit purged, Consumer<Head> callback) {
-    if (isRunning()) {
-      checkpointer.raisePurgeLimit(purged);
-      checkpoint(ResidentObject.NO_WAKE_UP, () -> callback.accept(getHead()));
-    }
-  }
-
-  /** Releases the object, and adds the records of {@code edit} in the same CAS. */
-  public void releaseWithEdit(StateEdit edit, Consumer<Failure<?>> onFailure) {
-    Consumer<StateSnapshot> applyEdit =
-        last -> {
-          if (last.getSystemValue(LifecycleMarks.DELETED) != null) {
-            onFailure.accept(createDeletedFailure());
-            writeRelease(ReleaseKind.URGENT);
-            return;
-          }
-          edit.readHistory(
-              this,
-              result -> {
-                if (result instanceof Failure<Boolean> failure) {
-                  onFailure.accept(failure);
-                  writeRelease(ReleaseKind.URGENT);
-                } else {
-                  writeEdit(edit, last);
-                }
-              });
-        };
-    stop(
-        ResidentObject.StopReason.RELEASED,
-        () -> {
-          if (state == null) {
-            reloadState(() -> applyEdit.accept(getState().snapshot()), onFailure);
-          } else {
-            applyEdit.accept(state.snapshot());
-          }
-        });
-  }
-
-  /** See {@link RestoreEdit#findSchemaRefusal}. */
-  public @Nullable Failure<?> findSchemaRefusal(RestoredState old) {
-    return new RestoreEdit(old.state().snapshot(), getResident().getTypeOptions(), null)
-        .findSchemaRefusal(host, id, getSchemaVersion());
-  }
-
-  public boolean canRetryWithoutState(Failure<?> failure) {
-    return failure.cause() == HistoryResult.Cause.NO_MEMORY && isRunning;
-  }
-
-  /** Replaces all keys with those at {@code point}, with only that state in memory. */
-  public void restoreWithoutState(HistoryPoint point, Consumer<Failure<?>> onFailure) {
-    replaceAllKeys(callback -> readState(point, callback), onFailure);
-  }
-
-  /** Replaces all keys with those of {@code old}, whose memory it releases with the claim. */
-  public void restoreWithoutState(RestoredState old, Consumer<Failure<?>> onFailure) {
-    awaitEnding(_ -> old.reservation().release());
-    replaceAllKeys(callback -> callback.accept(new Success<>(old)), onFailure);
-  }
-
-  private void replaceAllKeys(
-      Consumer<Consumer<HistoryResult<RestoredState>>> stateReader,
-      Consumer<Failure<?>> onFailure) {
-    Consumer<Failure<?>> fail = onFailure.andThen(_ -> writeRelease(ReleaseKind.URGENT));
-    stopAndDropState(
-        marks -> {
-          if (marks.isDeleted()) {
-            fail.accept(createDeletedFailure());
-            return;
-          }
-          stateReader.accept(
-              result -> {
-                switch (result) {
-                  case Failure<RestoredState> failure -> fail.accept(failure);
-                  case Success<RestoredState>(RestoredState old) -> {
-                    awaitEnding(_ -> old.reservation().release());
-                    Failure<?> refusal = findSchemaRefusal(old);
-                    if (refusal != null) {
-                      fail.accept(refusal);
-                    } else {
-                      writeEdit(
-                          new RestoreEdit(
-                              old.state().snapshot(),
-                              getResident().getTypeOptions(),
-                              marks.dropped()),
-                          null);
-                    }
-                  }
-                }
-              });
-        });
-  }
-
-  /** Makes room for an earlier state of an object that does not fit in memory twice. */
-  private void stopAndDropState(Consumer<LastMarks> onStopped) {
-    stop(
-        ResidentObject.StopReason.RELEASED,
-        () -> {
-          LastMarks marks = state == null ? requireNonNull(lastMarks) : new LastMarks(state);
-          cancelReload();
-          state = null;
-          memory.dropState();
-          checkpointer.setHistoryPurpose(MemoryPurpose.LOAD);
-          host.recordEvent("state_dropped_for_history");
-          onStopped.accept(marks);
-        });
-  }
-
-  private Failure<?> createDeletedFailure() {
-    return new Failure<>(
-        HistoryResult.Cause.NOT_IN_HISTORY, "object " + id + " has deleted itself");
+  public StateResidency getResidency() {
+    return residency;
   }
 
   /** Returns the time of a record that a command adds. */
   long selectRecordMillis() {
     return Deduplication.selectRecordMillis(lastRecordMillis, host.scheduler().getWallMillis());
-  }
-
-  /** {@code last} becomes the node's image. It is null if the state was dropped. */
-  private void writeEdit(StateEdit edit, @Nullable StateSnapshot last) {
-    long epoch = getEpoch();
-    long timeMillis = selectRecordMillis();
-    StateSnapshot base = last == null ? StateSnapshot.createEmpty(getLastPosition()) : last;
-    if (edit.needsWakeUp()) {
-      updates.requestWakeUp(host.scheduler().getWallMillis());
-    }
-    host.scheduler()
-        .runInBackground(
-            () -> edit.createRecords(base, epoch, timeMillis),
-            records -> updates.writeRelease(ReleaseKind.URGENT, last, records));
   }
 
   /**
@@ -605,80 +412,28 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
         });
   }
 
-  /**
-   * Starts to replace the state with an image, and keeps the claim and the connections. The state
-   * stays if the object is used before the image is stored. That may happen each time, so in later
-   * attempts such work waits for the image.
-   *
-   * @return false if the object is busy, or if no image can be stored
-   */
-  public boolean tryStartHibernation(Runnable onHibernated) {
-    long idleNanos = getResident().getStateIdleNanos();
-    if (state == null || idleNanos == 0 || !checkpointer.isCommitted() || !canKeepImage()) {
-      return false;
-    }
-    if (!image.isWriting() && image.wasOutdated()) {
-      StateSnapshot last = state.snapshot();
-      return tryDropState(
-          () -> {
-            image.storeDroppedState(getHistory(), last, this::isRunning);
-            onHibernated.run();
-          });
-    }
-    if (!image.isWriting()) {
-      long startNanos = host.scheduler().getMonotonicNanos();
-      Position position = getLastPosition();
-      image.storeState(
-          getHistory(),
-          state.snapshot(),
-          () -> isRunning && state != null,
-          () ->
-              position.equals(getLastPosition())
-                  && getResident().getStateIdleNanos()
-                      > host.scheduler().getMonotonicNanos() - startNanos
-                  && tryDropState(onHibernated));
-    }
-    return true;
-  }
-
-  /** Whether the object has an image for its hibernation, or can expect one. */
-  public boolean canKeepImage() {
-    return state == null ? hasImage() : image.canStore(stateBytes);
-  }
-
-  public boolean isWritingImage() {
-    return image.isWriting();
+  @Override
+  public boolean hasImage() {
+    return residency.hasImage();
   }
 
   @Override
-  public boolean hasImage() {
-    return image.isStored() || image.isWriting();
+  public long getStateIdleNanos() {
+    return checkpointer.isCommitted() ? getResident().getStateIdleNanos() : 0;
   }
 
-  /** Hibernates at once if the object is idle. Without an image, the reload needs the bucket. */
-  public boolean tryDropState(Runnable onHibernated) {
-    ObjectState dropped = state;
-    if (dropped == null || !checkpointer.isCommitted() || !getResident().tryHibernate()) {
+  @Override
+  public boolean tryHibernate(ObjectState state) {
+    if (!checkpointer.isCommitted() || !getResident().tryHibernate()) {
       return false;
     }
-    state = null;
-    lastMarks = new LastMarks(dropped);
-    stateBytes = 0;
-    ownership.getImageRefresher().cancelRefresh(this);
-    memory.dropState();
-    host.recordEvent("object_hibernated");
-    onHibernated.run();
+    edits.retainMarks(state);
     return true;
   }
 
-  /** Returns what a hibernation frees while no checkpoint can end. */
-  public long getUnsharedStateBytes() {
-    return memory.getUnsharedStateBytes();
-  }
-
-  /** Captures the state between turns; empty if the object hibernates, stops or is blocked. */
+  @Override
   public void captureSnapshot(Consumer<Optional<StateSnapshot>> callback) {
-    if (state == null || !isRunning) {
+    if (residency.isHibernating() || !isRunning()) {
       callback.accept(Optional.empty());
       return;
     }
@@ -695,22 +450,19 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
             });
   }
 
-  void waitForCommit(Runnable onCommitted) {
+  @Override
+  public void waitForCommit(Runnable onCommitted) {
     checkpointer.waitForCommit(onCommitted);
-  }
-
-  long getStateBytes() {
-    return stateBytes;
   }
 
   /** Whether no write of this epoch can follow {@code snapshot}. */
   boolean isLastState(StateSnapshot snapshot) {
-    return hasStopped && snapshot.getPosition().equals(getLastPosition());
+    return phase == Phase.STOPPED && snapshot.getPosition().equals(getLastPosition());
   }
 
   /** Ends the claim with the incarnation. */
   void abort() {
-    releaseState();
+    residency.release();
     abortResident();
     ending.complete(new Ending(Optional.empty()));
   }
@@ -719,8 +471,9 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
     ending.await(callback);
   }
 
+  @Override
   public boolean isRunning() {
-    return isRunning;
+    return phase == Phase.RUNNING;
   }
 
   /** Counts a command as running until the result is run, or until {@code deadlineNanos}. */
@@ -739,11 +492,11 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
 
   /** Whether only the claim of an idle object is left. */
   public boolean isKeptClaim() {
-    return isHibernating() && isRunning && isIdle();
+    return isHibernatingWithoutConnections() && isIdle();
   }
 
   public boolean isHibernatingWithoutConnections() {
-    return isHibernating() && isRunning && getResident().getConnectionCount() == 0;
+    return residency.isHibernating() && isRunning() && getResident().getConnectionCount() == 0;
   }
 
   /** Whether the next checkpoint needs the state. */
@@ -761,11 +514,7 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
   }
 
   boolean hasEnded() {
-    return hasEnded;
-  }
-
-  public boolean isHibernating() {
-    return state == null;
+    return phase == Phase.ENDED;
   }
 
   public R getResident() {
@@ -787,6 +536,7 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
     return getHead().revision() != head.revision() || checkpointer.isUploading();
   }
 
+  @Override
   public History getHistory() {
     return checkpointer.getHistory();
   }
@@ -809,11 +559,11 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
   }
 
   ObjectMemory getMemory() {
-    return memory;
+    return residency.getMemory();
   }
 
   public long getMemoryBytes() {
-    return memory.getByteCount();
+    return getMemory().getByteCount();
   }
 
   void spillRecords(RecordSpill spill, long maxHeapBytes) {
@@ -823,8 +573,8 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
   void measureMemory() {
     long headBytes =
         getHead().manifest().inline().length() + getClaim().appliedWork().getHeapBytes();
-    memory.setOtherBytes(headBytes + getResident().getRetainedBytes());
-    memory.setRecordBytes(checkpointer.getUncheckpointedBytes());
+    getMemory().setOtherBytes(headBytes + getResident().getRetainedBytes());
+    getMemory().setRecordBytes(checkpointer.getUncheckpointedBytes());
   }
 
   /** Takes a load sample. */
@@ -838,37 +588,26 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
         key,
         getSchemaVersion(),
         loadMeter.getRequestsPerSecond(),
-        stateBytes,
+        residency.getStateBytes(),
         loadMeter.getMeasuredNanos());
   }
 
-  private void reloadState(Runnable onLoaded, Consumer<Failure<?>> onFailure) {
-    var loadMemory = host.createLoadMemory(id, MemoryPurpose.LOAD);
-    cancelReload();
-    reloadMemory = loadMemory;
-    reader.readLatestState(
-        loadMemory,
+  /** After a failure, which goes to {@code onFailure} first, the object is aborted and released. */
+  void reloadState(Runnable onLoaded, Consumer<Failure<?>> onFailure) {
+    residency.reloadState(
+        host.createLoadMemory(id, MemoryPurpose.LOAD),
+        reader::readLatestState,
         result -> {
-          if (!loadMemory.equals(reloadMemory)) {
-            loadMemory.close();
-            return;
-          }
-          reloadMemory = null;
           switch (result) {
-            case Success<ObjectState>(ObjectState loaded) -> {
-              memory.adoptState(loadMemory.getReservation());
-              replaceState(loaded);
-              image.unpin();
-              onLoaded.run();
-            }
+            case Success<ObjectState> _ -> onLoaded.run();
             // A release could not end, and no other node could claim the object.
             case Failure<ObjectState> failure
-                when canRetryWithoutState(failure) && getLog().isBucketFailing() ->
+                when edits.canRetryWithoutState(failure) && getLog().isBucketFailing() ->
                 host.scheduler()
                     .schedule(
                         RELOAD_RETRY_NANOS,
                         () -> {
-                          if (isRunning) {
+                          if (isRunning()) {
                             reloadState(onLoaded, onFailure);
                           }
                         });
@@ -882,82 +621,76 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
         });
   }
 
-  /** A stop does not wait for a reload, whose failure would release the object before its edit. */
-  private void cancelReload() {
-    if (reloadMemory != null) {
-      reloadMemory.close();
-      reloadMemory = null;
-    }
-  }
-
   /** {@code task} runs its first argument if it only waits from then on, and its second last. */
   private void submitBackgroundTask(BiConsumer<Runnable, Runnable> task) {
-    if (hasBackgroundTask || !isRunning) {
+    if ((backgroundTask != null && !backgroundTask.isComplete()) || !isRunning()) {
       return;
     }
-    hasBackgroundTask = true;
+    var isFinished = new Pending<Boolean>();
+    backgroundTask = isFinished;
     ownership
         .getCheckpointLimiter()
         .submit(
             onEnded -> {
               var isSlotFree = new Pending<Boolean>();
               isSlotFree.await(_ -> onEnded.run());
-              Runnable finish =
-                  () -> {
-                    hasBackgroundTask = false;
-                    isSlotFree.complete(true);
-                  };
-              if (isRunning) {
-                task.accept(() -> isSlotFree.complete(true), finish);
+              isFinished.await(isSlotFree::complete);
+              if (isRunning()) {
+                task.accept(() -> isSlotFree.complete(true), () -> isFinished.complete(true));
               } else {
-                finish.run();
+                isFinished.complete(true);
               }
             });
   }
 
-  private void stop(ResidentObject.StopReason reason, Runnable onStopped) {
-    if (isRunning) {
-      isRunning = false;
-      ownership.getImageRefresher().cancelRefresh(this);
+  /** Runs {@code onStopped} after the last record, unless the object has stopped already. */
+  void stop(ResidentObject.StopReason reason, Runnable onStopped) {
+    if (isRunning()) {
+      transitionTo(Phase.STOPPING);
+      ownership.getImageRefresher().cancelRefresh(residency);
       // Beside the commits of the last writes, for which the stop waits anyway.
       updates.commitStopRecord();
       getResident()
           .stop(
               reason,
               () -> {
-                hasStopped = true;
+                if (phase == Phase.STOPPING) {
+                  transitionTo(Phase.STOPPED);
+                }
                 onStopped.run();
               });
     }
   }
 
   void abortResident() {
-    isRunning = false;
-    if (!isAborted) {
-      isAborted = true;
+    if (phase.canPrecede(Phase.ABORTED)) {
+      transitionTo(Phase.ABORTED);
       getResident().abort();
     }
   }
 
-  private void writeRelease(ReleaseKind kind) {
+  void writeRelease(ReleaseKind kind) {
     if (!ownership.isEnded()) {
-      updates.writeRelease(kind, state == null ? null : state.snapshot(), null);
+      updates.writeRelease(kind, residency.findSnapshot(), null);
     }
   }
 
   /** Ends the claim once its last CAS is resolved. */
   void end(boolean isWritten) {
-    hasEnded = true;
-    releaseState();
+    if (hasEnded()) {
+      return;
+    }
+    transitionTo(Phase.ENDED);
+    residency.release();
     ownership.removeObject(this);
     ending.complete(new Ending(Optional.of(checkpointer.getStoredHead()).filter(_ -> isWritten)));
   }
 
-  /** Pending operations may refer to an ended claim, so the state goes with its reservation. */
-  private void releaseState() {
-    state = null;
-    ownership.getImageRefresher().cancelRefresh(this);
-    memory.release();
-    image.unpin();
+  private void transitionTo(Phase next) {
+    if (!phase.canPrecede(next)) {
+      throw new InvariantViolationException(
+          "illegal transition of a claim: id=%s, from=%s, to=%s".formatted(id, phase, next));
+    }
+    phase = next;
   }
 }

@@ -7,10 +7,12 @@ import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.TaskLimiter;
+import dev.tenure.core.object.residency.ImageRefresher;
 import dev.tenure.core.object.residency.LoadMemory;
 import dev.tenure.core.object.residency.ObjectMemory;
 import dev.tenure.core.object.residency.RecordSpill;
 import dev.tenure.core.object.residency.StateLoader;
+import dev.tenure.core.object.residency.StateResidency;
 import dev.tenure.core.port.ExpiringMap;
 import dev.tenure.core.port.SlicedVisit;
 import dev.tenure.core.storage.state.WriteRecord;
@@ -67,7 +69,7 @@ public final class Ownership<R extends ResidentObject> {
     this.failedPurges = new ExpiringMap<>(host.scheduler(), Duration.ofMinutes(1));
     this.spill = new RecordSpill(host.node(), log);
     this.loader = new StateLoader(host.node(), host.images());
-    this.imageRefresher = new ImageRefresher(this);
+    this.imageRefresher = new ImageRefresher(host.scheduler(), host.images(), this::isEnded);
     this.checkpointLimiter = new TaskLimiter(host.node().getShardShare(MAX_CONCURRENT_CHECKPOINTS));
     this.budget = host.node().memory().getBudget();
   }
@@ -95,8 +97,8 @@ public final class Ownership<R extends ResidentObject> {
     return imageRefresher;
   }
 
-  ObjectMemory.Totals getMemoryTotals() {
-    return memoryTotals;
+  StateResidency createResidency(ClaimedObject<R> object) {
+    return new StateResidency(object, host.node(), host.images(), imageRefresher, memoryTotals);
   }
 
   /**

@@ -82,8 +82,8 @@ final class Eviction<R extends ResidentObject> {
     }
     long byteCount = object.getMemoryBytes();
     if (isOutage) {
-      long freedBytes = object.getUnsharedStateBytes();
-      if (freedBytes > 0 && object.tryStartHibernation(object::requestCheckpoint)) {
+      long freedBytes = object.getResidency().getMemory().getUnsharedStateBytes();
+      if (freedBytes > 0 && object.getResidency().tryStartHibernation(object::requestCheckpoint)) {
         excessBytes -= freedBytes;
       }
     } else if (object.getResident().getConnectionCount() == 0
@@ -92,9 +92,9 @@ final class Eviction<R extends ResidentObject> {
         object.requestRelease(_ -> isIdle(object));
       }
       excessBytes -= byteCount;
-    } else if (object.canKeepImage()
-        ? object.tryStartHibernation(object::requestCheckpoint)
-        : object.tryDropState(object::requestCheckpoint)) {
+    } else if (object.getResidency().canKeepImage()
+        ? object.getResidency().tryStartHibernation(object::requestCheckpoint)
+        : object.getResidency().tryDropState(object::requestCheckpoint)) {
       excessBytes -= byteCount;
     }
   }

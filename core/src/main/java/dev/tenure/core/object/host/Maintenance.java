@@ -87,14 +87,15 @@ final class Maintenance<R extends ResidentObject> {
         object.requestCheckpoint();
       }
     } else if (isIdle
-        && !object.isWritingImage()
+        && !object.getResidency().isWritingImage()
         // An eviction counts on the queued images, and its own wait behind them.
         && !host.images().isBacklogged()
-        && object.tryStartHibernation(() -> {})) {
+        && object.getResidency().tryStartHibernation(() -> {})) {
       keptClaimCount++;
     }
-    ownership.getImageRefresher().checkImage(object);
-    boolean isKept = object.isWritingImage() || object.isHibernating();
+    ownership.getImageRefresher().checkImage(object.getResidency());
+    boolean isKept =
+        object.getResidency().isWritingImage() || object.getResidency().isHibernating();
     visitedClaimCount += isKept && object.getResident().getConnectionCount() == 0 ? 1 : 0;
   }
 
@@ -108,21 +109,21 @@ final class Maintenance<R extends ResidentObject> {
     return keptNanos > 0
         && object.getResident().getIdleNanos() < claimNanos - getKeyFraction(object) * keptNanos / 4
         && object.getLastPosition().sequence() > 0
-        && object.canKeepImage()
-        && (object.isHibernating()
-            || object.isWritingImage()
+        && object.getResidency().canKeepImage()
+        && (object.getResidency().isHibernating()
+            || object.getResidency().isWritingImage()
             || keptClaimCount < maxKeptClaimCount);
   }
 
   /** Replaces the state with an image. The records leave memory with the checkpoint. */
   private boolean tryKeepClaim(ClaimedObject<R> object) {
-    if (object.isWritingImage()) {
+    if (object.getResidency().isWritingImage()) {
       return true;
     }
     if (!mayKeepClaim(object)
         || object.isSnapshotDue()
         || host.images().isBacklogged()
-        || !object.tryStartHibernation(object::requestCheckpoint)) {
+        || !object.getResidency().tryStartHibernation(object::requestCheckpoint)) {
       return false;
     }
     keptClaimCount++;

@@ -81,7 +81,7 @@ final class EditRunner<R extends ResidentObject> {
     if (object.isRunning()) {
       var outcome = new Pending<Result>();
       outcome.await(callback);
-      object.releaseWithEdit(edit, failure -> outcome.complete(toResult(failure)));
+      object.getEdits().releaseWithEdit(edit, failure -> outcome.complete(toResult(failure)));
       reportEnding(object, outcome::complete);
     } else {
       callback.accept(createMoved(object.getId()));

@@ -126,16 +126,18 @@ public final class ObjectCommands<R extends ResidentObject> {
         && (command instanceof ObjectCommand.RequestDeletion
             || command instanceof ObjectCommand.Purge)) {
       // A cut that had the request would repeat the erasure in each cluster that is made from it.
-      object.preserveForHolds(
-          () -> {
-            if (router.isExpired(deadlineNanos)) {
-              callback.accept(createUnknown(object.getId()));
-            } else if (object.isRunning()) {
-              dispatchCommand(object, command, deadlineNanos, callback);
-            } else {
-              router.route(object.getId(), 1, command, deadlineNanos, callback);
-            }
-          });
+      object
+          .getEdits()
+          .preserveForHolds(
+              () -> {
+                if (router.isExpired(deadlineNanos)) {
+                  callback.accept(createUnknown(object.getId()));
+                } else if (object.isRunning()) {
+                  dispatchCommand(object, command, deadlineNanos, callback);
+                } else {
+                  router.route(object.getId(), 1, command, deadlineNanos, callback);
+                }
+              });
     } else {
       dispatchCommand(object, command, deadlineNanos, callback);
     }
@@ -165,12 +167,14 @@ public final class ObjectCommands<R extends ResidentObject> {
         object.getResident().requestDeletion(error -> outcome.complete(new Failed(error)));
       }
       case ObjectCommand.Purge(HistoryPoint point) ->
-          object.findPurgeSequence(
-              point,
-              withValue(
-                  callback,
-                  sequence ->
-                      purges.purgeThrough(object, point, sequence, deadlineNanos, callback)));
+          object
+              .getEdits()
+              .findPurgeSequence(
+                  point,
+                  withValue(
+                      callback,
+                      sequence ->
+                          purges.purgeThrough(object, point, sequence, deadlineNanos, callback)));
       case ObjectCommand.Release _ -> releaseObject(object, deadlineNanos, callback);
       case ObjectCommand.ApplySalvage apply ->
           editRunner.startOrJoin(

@@ -113,14 +113,16 @@ final class PurgeCommands<R extends ResidentObject> {
   /** The history has no write before {@code time}, so the purge adds no record to it. */
   private void purgeLostWrites(ClaimedObject<R> object, PurgeTime time, Consumer<Result> callback) {
     Consumer<Result> report = reportOnce(object, callback);
-    object.storeErasureLimit(
-        new ErasureLimit(0, Position.START, List.of(time)),
-        head ->
-            ObjectEraser.eraseRemains(
-                host,
-                object.getKey(),
-                head,
-                withValue(report, _ -> report.accept(new Done(object.getLastPosition())))));
+    object
+        .getEdits()
+        .storeErasureLimit(
+            new ErasureLimit(0, Position.START, List.of(time)),
+            head ->
+                ObjectEraser.eraseRemains(
+                    host,
+                    object.getKey(),
+                    head,
+                    withValue(report, _ -> report.accept(new Done(object.getLastPosition())))));
   }
 
   /** Passes on the first result, or an unknown outcome if the claim ends before it. */

@@ -104,12 +104,13 @@ final class RestoreCommands<R extends ResidentObject> {
       HistoryResult<RestoredState> result,
       LongSupplier deadline,
       Consumer<Result> callback) {
-    if (result instanceof Failure<RestoredState> failure && !object.canRetryWithoutState(failure)) {
+    if (result instanceof Failure<RestoredState> failure
+        && !object.getEdits().canRetryWithoutState(failure)) {
       callback.accept(toResult(failure));
       return;
     }
     if (result instanceof Success<RestoredState>(RestoredState old)) {
-      Failure<?> refusal = object.findSchemaRefusal(old);
+      Failure<?> refusal = object.getEdits().findSchemaRefusal(old);
       if (refusal != null) {
         old.reservation().release();
         callback.accept(toResult(refusal));
@@ -133,10 +134,11 @@ final class RestoreCommands<R extends ResidentObject> {
         callback.accept(createUnknown(object.getId()));
       }
       case Success<RestoredState>(RestoredState old) -> restore(object, old, callback);
-      case Failure<RestoredState> failure when !isLate && object.canRetryWithoutState(failure) -> {
+      case Failure<RestoredState> failure
+          when !isLate && object.getEdits().canRetryWithoutState(failure) -> {
         var outcome = new Pending<Result>();
         outcome.await(callback);
-        object.restoreWithoutState(point, next -> outcome.complete(toResult(next)));
+        object.getEdits().restoreWithoutState(point, next -> outcome.complete(toResult(next)));
         editRunner.reportEnding(object, outcome::complete);
       }
       case Failure<RestoredState> failure -> callback.accept(toResult(failure));
@@ -144,11 +146,11 @@ final class RestoreCommands<R extends ResidentObject> {
   }
 
   private void restore(ClaimedObject<R> object, RestoredState old, Consumer<Result> callback) {
-    if (object.isRunning() && object.isHibernating()) {
+    if (object.isRunning() && object.getResidency().isHibernating()) {
       // The current state may not fit beside the earlier one.
       var outcome = new Pending<Result>();
       outcome.await(callback);
-      object.restoreWithoutState(old, failure -> outcome.complete(toResult(failure)));
+      object.getEdits().restoreWithoutState(old, failure -> outcome.complete(toResult(failure)));
       editRunner.reportEnding(object, outcome::complete);
       return;
     }

@@ -62,14 +62,16 @@ final class SalvageCommands<R extends ResidentObject> {
           if (missing.size() == records.size()) {
             onDone.run();
           } else {
-            object.storeErasureLimit(
-                ErasureLimit.NONE,
-                head ->
-                    ObjectEraser.eraseSalvage(
-                        host,
-                        object.getKey(),
-                        head,
-                        withValue(outcome::complete, _ -> onDone.run())));
+            object
+                .getEdits()
+                .storeErasureLimit(
+                    ErasureLimit.NONE,
+                    head ->
+                        ObjectEraser.eraseSalvage(
+                            host,
+                            object.getKey(),
+                            head,
+                            withValue(outcome::complete, _ -> onDone.run())));
           }
         };
     object.awaitEnding(_ -> outcome.complete(createUnknown(object.getId())));
@@ -149,7 +151,7 @@ final class SalvageCommands<R extends ResidentObject> {
   private static List<WriteRecord> selectUnerased(
       ClaimedObject<?> object, List<WriteRecord> records) {
     return records.stream()
-        .filter(record -> !object.getErasureLimit().covers(record.toStamp()))
+        .filter(record -> !object.getEdits().getErasureLimit().covers(record.toStamp()))
         .toList();
   }
 }

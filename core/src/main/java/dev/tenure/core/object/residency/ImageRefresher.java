@@ -1,16 +1,16 @@
-package dev.tenure.core.object.claim;
+package dev.tenure.core.object.residency;
 
-import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.object.model.PurgeMarks;
-import dev.tenure.core.object.residency.ImageCache;
 import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.history.Manifest;
 import dev.tenure.core.storage.state.StateSnapshot;
 import java.util.LinkedHashSet;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,20 +25,22 @@ public final class ImageRefresher {
   /** A larger state is rewritten only for records of half the excess, which bounds the cost. */
   private static final long MAX_SMALL_STATE_BYTES = 4 << 20;
 
-  private final Ownership<?> ownership;
+  private final Scheduler scheduler;
+  private final BooleanSupplier isEnded;
   private final ImageCache images;
-  private final LinkedHashSet<ObjectId> staleIds = new LinkedHashSet<>();
+  private final LinkedHashSet<StateResidency> stale = new LinkedHashSet<>();
   private @Nullable Refresh current;
   private boolean isPaused;
 
-  ImageRefresher(Ownership<?> ownership) {
-    this.ownership = ownership;
-    this.images = ownership.getHost().images();
+  public ImageRefresher(Scheduler scheduler, ImageCache images, BooleanSupplier isEnded) {
+    this.scheduler = scheduler;
+    this.images = images;
+    this.isEnded = isEnded;
   }
 
   /** Queues the object if its image is stale. */
-  public void checkImage(ClaimedObject<?> object) {
-    if (!isPaused && isRefreshDue(object) && staleIds.add(object.getId())) {
+  public void checkImage(StateResidency residency) {
+    if (!isPaused && isRefreshDue(residency) && stale.add(residency)) {
       startNextRefresh();
     }
   }
@@ -47,7 +49,7 @@ public final class ImageRefresher {
   public void setPaused(boolean newIsPaused) {
     isPaused = newIsPaused;
     if (isPaused) {
-      staleIds.clear();
+      stale.clear();
       if (current != null) {
         current.cancel();
       }
@@ -55,43 +57,44 @@ public final class ImageRefresher {
   }
 
   /** Ends the refresh of an object that drops its state, if one is in progress. */
-  void cancelRefresh(ClaimedObject<?> object) {
-    if (current != null && current.object.equals(object)) {
+  public void cancelRefresh(StateResidency residency) {
+    if (current != null && current.residency.equals(residency)) {
       current.cancel();
     }
   }
 
-  private boolean isRefreshDue(ClaimedObject<?> object) {
+  private boolean isRefreshDue(StateResidency residency) {
+    StateResidency.Owner object = residency.getOwner();
     Manifest manifest = object.getHead().manifest();
     long blobSequence = manifest.getBlobSequence();
-    if (blobSequence == 0 || !object.isRunning() || object.isHibernating()) {
+    if (blobSequence == 0 || !object.isRunning() || residency.isHibernating()) {
       return false;
     }
     Position imaged = images.findImagePosition(object.getKey());
     long missingBytes = Long.MAX_VALUE;
     if (imaged != null
         && imaged.sequence() >= manifest.getStart().sequence()
-        && (imaged.epoch() == object.getEpoch()
+        && (imaged.epoch() == object.getHead().epoch()
             || new History(object.getKey(), manifest).isKnownToContain(imaged))) {
       if (imaged.sequence() >= blobSequence) {
         return false;
       }
       missingBytes = manifest.estimateBytesAfter(imaged.sequence());
     }
-    return missingBytes >= (object.getStateBytes() - MAX_SMALL_STATE_BYTES) / 2
-        && images.canRefresh(object.getKey(), object.getStateBytes());
+    return missingBytes >= (residency.getStateBytes() - MAX_SMALL_STATE_BYTES) / 2
+        && images.canRefresh(object.getKey(), residency.getStateBytes());
   }
 
   private void startNextRefresh() {
-    if (current != null || staleIds.isEmpty() || ownership.isEnded()) {
+    if (current != null || stale.isEmpty() || isEnded.getAsBoolean()) {
       return;
     }
-    ClaimedObject<?> object = ownership.findObject(staleIds.removeFirst());
-    if (object != null && isRefreshDue(object)) {
-      current = new Refresh(object);
-      object.captureSnapshot(current::handleSnapshot);
+    StateResidency residency = stale.removeFirst();
+    if (isRefreshDue(residency)) {
+      current = new Refresh(residency);
+      residency.getOwner().captureSnapshot(current::handleSnapshot);
     } else {
-      ownership.getHost().scheduler().deferFlush(this::startNextRefresh);
+      scheduler.deferFlush(this::startNextRefresh);
     }
   }
 
@@ -102,13 +105,13 @@ public final class ImageRefresher {
   }
 
   private final class Refresh {
-    final ClaimedObject<?> object;
+    final StateResidency residency;
     private @Nullable StateSnapshot state;
     private Runnable releaseSnapshot = () -> {};
     private Cancellable write = Cancellable.NONE;
 
-    Refresh(ClaimedObject<?> object) {
-      this.object = object;
+    Refresh(StateResidency residency) {
+      this.residency = residency;
     }
 
     void handleSnapshot(Optional<StateSnapshot> captured) {
@@ -117,12 +120,13 @@ public final class ImageRefresher {
         return;
       }
       state = captured.get();
-      releaseSnapshot = object.getMemory().retainSnapshot(captured);
+      releaseSnapshot = residency.getMemory().retainSnapshot(captured);
       // A later erasure waits for a later commit, so it finds this write and cancels it.
-      object.waitForCommit(this::writeImage);
+      residency.getOwner().waitForCommit(this::writeImage);
     }
 
     private void writeImage() {
+      StateResidency.Owner object = residency.getOwner();
       if (state != null
           && object.isRunning()
           && images.canRefresh(object.getKey(), state.getByteSize())) {
@@ -142,7 +146,7 @@ public final class ImageRefresher {
         current = null;
         state = null;
         releaseSnapshot.run();
-        ownership.getHost().scheduler().deferFlush(ImageRefresher.this::startNextRefresh);
+        scheduler.deferFlush(ImageRefresher.this::startNextRefresh);
       }
     }
   }
