@@ -10,6 +10,7 @@ export interface ObjectState {
     };
   };
   acceptWebSocket(socket: WebSocket, tags: string[]): void;
+  getWebSockets(tag: string): WebSocket[];
   getTags(socket: WebSocket): string[];
 }
 
@@ -19,12 +20,18 @@ interface Environment {
 
 declare const WebSocketPair: new () => Record<0 | 1, WebSocket>;
 
-export function acceptSocket(state: ObjectState, request: Request, tags: string[]): Response {
+export function acceptSocket(
+  state: ObjectState,
+  request: Request,
+  tags: string[],
+  onAccept?: (socket: WebSocket) => void,
+): Response {
   if (!request.headers.has('upgrade')) {
     return new Response('ready');
   }
   const sockets = new WebSocketPair();
   state.acceptWebSocket(sockets[1], tags);
+  onAccept?.(sockets[1]);
   const upgrade = { status: 101, webSocket: sockets[0] };
   return new Response(null, upgrade);
 }

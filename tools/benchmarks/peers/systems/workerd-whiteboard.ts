@@ -1,6 +1,7 @@
 /**
  * The whiteboard as a SQLite-backed Durable Object, with the frames of tenure.v1 that the load
- * generator needs. It does not deduplicate resends. This file runs inside workerd.
+ * generator needs. It does not deduplicate resends. It uses only Cloudflare's API, and runs
+ * unchanged on workerd and on Tenure.
  */
 import { ByteReader, ByteWriter, decodeText } from '../../../../clients/typescript/src/bytes.ts';
 import { acceptSocket, type ObjectState } from './workerd-board.ts';
@@ -19,13 +20,14 @@ const SERVER_FRAME = {
 };
 /** The whiteboard's operations have the numbers of their tags in a Change. */
 const OPERATION = { put: 1, append: 2, delete: 3 };
+const SUBSCRIBER_TAG = 'subscriber';
 const SHAPE_PREFIX = 'shape/';
 const STATE_PIECE_BYTES = 256 * 1024;
 
 export class Board {
   readonly #state: ObjectState;
   readonly #chunksByKey = new Map<string, Uint8Array[]>();
-  readonly #subscribers = new Set<WebSocket>();
+  readonly #socketsBeforeHello = new WeakSet<WebSocket>();
   readonly #position = { epoch: 1, sequence: 0 };
 
   constructor(state: ObjectState) {
@@ -38,10 +40,14 @@ export class Board {
   }
 
   fetch(request: Request): Response {
-    return acceptSocket(this.#state, request, new URL(request.url).search ? [] : ['subscriber']);
+    const tags = new URL(request.url).search ? [] : [SUBSCRIBER_TAG];
+    return acceptSocket(this.#state, request, tags, (socket) =>
+      this.#socketsBeforeHello.add(socket),
+    );
   }
 
   webSocketMessage(socket: WebSocket, message: ArrayBuffer): void {
+    const subscribers = this.#state.getWebSockets(SUBSCRIBER_TAG);
     const ownFrames = new ByteWriter();
     const sharedFrames = new ByteWriter();
     for (const frames = new ByteReader(new Uint8Array(message)); frames.hasRemaining();) {
@@ -50,7 +56,7 @@ export class Board {
       if (type === CLIENT_FRAME.send) {
         const [change, confirm] = this.#handleSend(new ByteReader(body));
         sharedFrames.writeRaw(change);
-        if (this.#subscribers.has(socket)) ownFrames.writeRaw(change);
+        if (subscribers.includes(socket)) ownFrames.writeRaw(change);
         ownFrames.writeRaw(confirm);
       } else if (type === CLIENT_FRAME.ephemeral) {
         sharedFrames.writeRaw(
@@ -62,12 +68,15 @@ export class Board {
         this.#attachSocket(socket);
       }
     }
-    sendFrames(socket, ownFrames);
-    for (const other of this.#subscribers) if (other !== socket) sendFrames(other, sharedFrames);
+    sendFrames([socket], ownFrames);
+    sendFrames(
+      subscribers.filter((other) => other !== socket && !this.#socketsBeforeHello.has(other)),
+      sharedFrames,
+    );
   }
 
   webSocketClose(socket: WebSocket): void {
-    this.#subscribers.delete(socket);
+    this.#socketsBeforeHello.delete(socket);
   }
 
   #attachSocket(socket: WebSocket): void {
@@ -105,7 +114,7 @@ export class Board {
       );
     }
     socket.send(encodeFrame(SERVER_FRAME.synced, createHeader()));
-    this.#subscribers.add(socket);
+    this.#socketsBeforeHello.delete(socket);
   }
 
   #handleSend(send: ByteReader): [change: Uint8Array, confirm: Uint8Array] {
@@ -144,7 +153,8 @@ function encodeFrame(type: number, body: ByteWriter): Uint8Array<ArrayBuffer> {
   return new ByteWriter().writeByte(type).writeBytes(body.getBytes()).getBytes();
 }
 
-function sendFrames(socket: WebSocket, frames: ByteWriter): void {
+function sendFrames(sockets: WebSocket[], frames: ByteWriter): void {
   const message = frames.getBytes();
-  if (message.length > 0 && socket.readyState === WebSocket.OPEN) socket.send(message);
+  if (message.length === 0) return;
+  for (const socket of sockets) if (socket.readyState === WebSocket.OPEN) socket.send(message);
 }

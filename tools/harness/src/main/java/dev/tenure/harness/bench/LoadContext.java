@@ -4,6 +4,7 @@ import dev.tenure.client.transport.Link;
 import dev.tenure.client.transport.NodeOrder;
 import dev.tenure.client.transport.TransportOptions;
 import dev.tenure.harness.socket.DirectSockets;
+import dev.tenure.harness.socket.EntryLinks;
 import dev.tenure.harness.socket.PollClock;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -74,10 +75,11 @@ final class LoadContext {
 
   LoadContext(LoadOptions options, Supplier<List<URI>> nodeUrls, SplittableRandom random) {
     this.directSockets = options.usesDirectSockets ? new DirectSockets(pollClock) : null;
-    this.linkFactory =
+    Link.Factory socketFactory =
         directSockets != null
             ? directSockets
             : Link.createChannelFactory(options.createSslContext());
+    this.linkFactory = options.usesPlainSockets ? new EntryLinks(socketFactory) : socketFactory;
     this.eventLoop =
         new ManualIoEventLoop(
             null,

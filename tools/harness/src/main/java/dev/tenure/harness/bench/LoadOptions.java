@@ -160,6 +160,11 @@ public final class LoadOptions {
       description = "The servers are bare relays, which share and store nothing.")
   boolean usesRelays;
 
+  @Option(
+      names = "--plain-sockets",
+      description = "Open plain WebSockets at an entry, to a board that encodes the frames itself.")
+  boolean usesPlainSockets;
+
   @Option(names = "--process-count", hidden = true, description = "Processes that share this load.")
   int processCount = 1;
 

@@ -21,7 +21,9 @@ public final class BenchClusterOptions {
   @Option(names = "--node-argument", description = "Passed to each node. Repeatable.")
   private List<String> nodeArguments = List.of();
 
-  @Option(names = "--app", description = "Another board's jar or bundle. Default: the whiteboard.")
+  @Option(
+      names = "--app",
+      description = "Another board's jar, bundle or TypeScript project. Default: the whiteboard.")
   private @Nullable Path application;
 
   @Option(names = "--node-cpus", description = "Confines the nodes to these CPUs, such as 0-3.")
@@ -58,11 +60,12 @@ public final class BenchClusterOptions {
     if (!nodeCpus.isEmpty()) {
       options.addNodeCommandPrefix("taskset", "-c", nodeCpus);
     }
-    if (application != null) {
-      options.setApplicationJar(application.toAbsolutePath());
-    }
     if (installationHome != null) {
       options.setInstallation(new Installation(installationHome));
+    }
+    if (application != null) {
+      Path path = application.toAbsolutePath();
+      options.setApplicationJar(Files.isDirectory(path) ? buildBundle(path, options) : path);
     }
     Path bucketDirectory =
         bucketParentDirectory.resolve(options.getDirectory().getFileName() + "-bucket");
@@ -73,6 +76,14 @@ public final class BenchClusterOptions {
             .setNodeJavaOptions(nodeJavaOptions)
             .setToolJavaOptions("-Xmx4g")
             .addNodeArguments(nodeArguments.toArray(String[]::new)));
+  }
+
+  /** Uses the cluster's installation, because a bundle contains that release's worker. */
+  private static Path buildBundle(Path project, ClusterOptions options) {
+    Path bundle = options.getDirectory().resolve("app.zip");
+    List<String> arguments = List.of("build", project.toString(), "--output=" + bundle);
+    CommandResult.run(options.createProcessBuilder(arguments)).requireSuccess();
+    return bundle;
   }
 
   /** Sets the bucket's latency, and waits until every node has its followers. */
