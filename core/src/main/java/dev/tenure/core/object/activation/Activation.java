@@ -13,11 +13,9 @@ import dev.tenure.core.model.Pending;
 import dev.tenure.core.model.Succession.HeirLog;
 import dev.tenure.core.object.activation.ActivationPlanner.Plan;
 import dev.tenure.core.object.claim.ClaimedObject;
-import dev.tenure.core.object.claim.HeadReplacer;
 import dev.tenure.core.object.claim.HostContext;
 import dev.tenure.core.object.claim.Ownership;
 import dev.tenure.core.object.claim.ResidentObject;
-import dev.tenure.core.object.claim.TrailingClaim;
 import dev.tenure.core.object.directory.HeadSearch;
 import dev.tenure.core.object.directory.ObjectDirectory.Failed;
 import dev.tenure.core.object.directory.ObjectDirectory.Local;
@@ -28,6 +26,16 @@ import dev.tenure.core.object.directory.TailResolver;
 import dev.tenure.core.object.residency.LoadMemory;
 import dev.tenure.core.object.residency.StateDraft;
 import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.storage.head.HeadChange.Continuation;
+import dev.tenure.core.storage.head.HeadChange.EpochClaim;
+import dev.tenure.core.storage.head.HeadChange.OwnerUpdate;
+import dev.tenure.core.storage.head.HeadCommitter;
+import dev.tenure.core.storage.head.HeadResult;
+import dev.tenure.core.storage.head.HeadResult.Committed;
+import dev.tenure.core.storage.head.HeadResult.Replaced;
+import dev.tenure.core.storage.head.HeadResult.Unconfirmed;
+import dev.tenure.core.storage.head.OwnedHead;
+import dev.tenure.core.storage.head.TrailingClaim;
 import dev.tenure.core.storage.history.BatchRecord;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadStatus;
@@ -128,7 +136,7 @@ final class Activation<R extends ResidentObject> {
   private final ObjectKey key;
   private final Member local;
   private final HistoryStore store;
-  private final HeadReplacer replacer;
+  private final HeadCommitter committer;
   private final RivalCreators rivals;
   private final LoadMemory memory;
   private final StateDraft draft;
@@ -152,7 +160,7 @@ final class Activation<R extends ResidentObject> {
     this.local = new Member(ownership.getLog().getIncarnation(), host.cluster().getLocalPeer());
     HistoryStore prioritized = host.urgentStore().withBucket(lookup.requests.getClient());
     this.store = prioritized.withHeadMemory(this::reserveHead);
-    this.replacer = new HeadReplacer(host, store, key);
+    this.committer = new HeadCommitter(store, key);
     this.rivals = new RivalCreators(ownership, context.ownerSearch(), id);
     this.memory = new LoadMemory(host.node(), prioritized, id, MemoryPurpose.LOAD);
     memory.failOnUnreadableBlobs();
@@ -537,7 +545,7 @@ final class Activation<R extends ResidentObject> {
     Head head = claim.createHead();
     if (loaded instanceof Success<StateSnapshot>(StateSnapshot state)
         && searchStartNanos != null
-        && replacer.findImageAheadOf(head) == null
+        && host.heads().findImageAheadOf(key, head) == null
         && inheritances.isAvailable(log, key)) {
       host.recordEvent("object_inherited");
       inheritances.markUsed(log, key);
@@ -556,10 +564,12 @@ final class Activation<R extends ResidentObject> {
       claimObject(candidate);
       return;
     }
-    replacer.replaceHead(
-        candidate.stored(),
-        witness,
-        onHead -> candidate.prepareHead(host.config().history().inlineBytes(), onHead),
+    committer.commit(
+        new Continuation(
+            host.heads(),
+            candidate.stored(),
+            witness,
+            onHead -> candidate.prepareHead(host.config().history().inlineBytes(), onHead)),
         result ->
             handleReplacement(
                 result,
@@ -651,12 +661,12 @@ final class Activation<R extends ResidentObject> {
     host.recordEvent("object_transferred");
     StoredHead stored = transferred.stored();
     Pending<HistoryResult<StateSnapshot>> loaded = draft.loadState(transferred.history());
-    replacer.confirmHead(
-        stored.head(),
+    committer.confirmHead(
+        stored,
         move.getSenderEpoch(),
         move.getWitness(),
-        () -> loaded.await(state -> finishClaim(stored, state)),
-        unconfirmed -> handleReplacement(unconfirmed, _ -> {}));
+        result ->
+            handleReplacement(result, _ -> loaded.await(state -> finishClaim(stored, state))));
   }
 
   private void writeClaim(Candidate candidate) {
@@ -675,45 +685,23 @@ final class Activation<R extends ResidentObject> {
             head.skipEpochsBelow(host.node().identity().firstEpoch())
                 .withNewEpoch(id, local.incarnation(), host.scheduler().getWallMillis());
     int inlineBytes = host.config().history().claimInlineBytes();
-    endOwnEpoch(
-        stored.head(),
-        releaseFloor ->
-            replacer.replaceHead(
-                stored,
-                witness,
-                onHead ->
-                    candidate.prepareHead(
-                        inlineBytes, head -> onHead.accept(startEpoch.apply(head))),
-                result -> {
-                  releaseFloor.run();
-                  handleReplacement(result, onClaimed);
-                }));
+    Consumer<Consumer<Head>> prepareHead =
+        onHead -> candidate.prepareHead(inlineBytes, head -> onHead.accept(startEpoch.apply(head)));
+    committer.commit(
+        new EpochClaim(
+            ownership.getOwnLog(), new Continuation(host.heads(), stored, witness, prepareHead)),
+        result -> handleReplacement(result, onClaimed));
   }
 
-  /**
-   * A head that names this incarnation may be a rollback, which only its pending witness shows
-   * (R18), and its replacement needs a stop record (R23).
-   *
-   * @param onReady runs its argument once the CAS is resolved
-   */
-  private void endOwnEpoch(Head previous, Consumer<Runnable> onReady) {
-    if (ownership.getLog().getIncarnation().equals(previous.owner())) {
-      host.witnesses()
-          .waitForWitness(key, () -> ownership.commitStopRecord(key, previous.epoch(), onReady));
-    } else {
-      onReady.accept(() -> {});
-    }
-  }
-
-  private void handleReplacement(HeadReplacer.Result result, Consumer<StoredHead> onConfirmed) {
+  private void handleReplacement(HeadResult result, Consumer<StoredHead> onConfirmed) {
     switch (result) {
-      case HeadReplacer.Confirmed(StoredHead written) -> onConfirmed.accept(written);
-      case HeadReplacer.Replaced(HistoryResult<StoredHead> current) -> {
+      case Committed(StoredHead written) -> onConfirmed.accept(written);
+      case Replaced(HistoryResult<StoredHead> current) -> {
         host.recordEvent("claim_replaced");
         transitionTo(Phase.ACQUIRING);
         handleHead(current);
       }
-      case HeadReplacer.Unconfirmed _ -> {
+      case Unconfirmed _ -> {
         transitionTo(Phase.ACQUIRING);
         searchHead();
       }
@@ -728,23 +716,13 @@ final class Activation<R extends ResidentObject> {
     switch (loaded) {
       case Success<StateSnapshot>(StateSnapshot state) ->
           end(new Local<>(startObject(claimed, state, null).getResident()));
-      case Failure<StateSnapshot> failure ->
-          ownership.commitStopRecord(
-              key,
-              head.epoch(),
-              releaseFloor ->
-                  store.writeHead(
-                      key,
-                      claimed,
-                      head.advance(head.manifest(), 0).withoutOwner(),
-                      result -> {
-                        if (result instanceof HistoryStore.Written(StoredHead released)) {
-                          host.witnesses().recordHead(key, released.head(), releaseFloor);
-                        } else {
-                          releaseFloor.run();
-                        }
-                        reportFailure(failure);
-                      }));
+      case Failure<StateSnapshot> failure -> {
+        var history = new History(key, head.manifest());
+        var owned = new OwnedHead(ownership.getOwnLog(), key, claimed, () -> history);
+        committer.commit(
+            new OwnerUpdate(owned, head.advance(head.manifest(), 0).withoutOwner()),
+            _ -> reportFailure(failure));
+      }
     }
   }
 

@@ -3,11 +3,11 @@ package dev.tenure.core.object.activation;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
 import dev.tenure.core.model.TaskLimiter;
-import dev.tenure.core.object.claim.HeadReplacer;
 import dev.tenure.core.object.claim.HostContext;
 import dev.tenure.core.object.claim.Ownership;
 import dev.tenure.core.object.residency.LoadMemory;
 import dev.tenure.core.port.Bucket;
+import dev.tenure.core.storage.head.HeadCommitter;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryResult;
@@ -93,7 +93,7 @@ public final class IncomingMove {
   public void prepare(
       Ownership<?> ownership, ObjectKey key, Head head, Consumer<Boolean> onPrepared) {
     HostContext<?> host = ownership.getHost();
-    witness = new HeadReplacer(host, host.urgentStore(), key).prefetchWitness(null);
+    witness = new HeadCommitter(host.urgentStore(), key).prefetchWitness(null);
     Consumer<Boolean> callback = isLoaded -> witness.await(_ -> onPrepared.accept(isLoaded));
     queue.submit(
         onEnded -> {

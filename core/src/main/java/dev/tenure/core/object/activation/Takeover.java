@@ -14,9 +14,9 @@ import dev.tenure.core.model.Pending;
 import dev.tenure.core.model.Succession.HeirLog;
 import dev.tenure.core.model.Verdict;
 import dev.tenure.core.object.claim.HostContext;
-import dev.tenure.core.object.claim.LossReporter;
 import dev.tenure.core.object.claim.ResidentObject;
-import dev.tenure.core.object.claim.TrailingClaim;
+import dev.tenure.core.storage.head.LossReporter;
+import dev.tenure.core.storage.head.TrailingClaim;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryResult;
@@ -165,7 +165,7 @@ public final class Takeover {
       if (WriteRecord.peekPosition(page.records().getFirst()).sequence()
           > lastPosition.sequence() + 1) {
         hasSalvagedTail = true;
-        new LossReporter(host, objectKey)
+        new LossReporter(host.heads(), objectKey)
             .salvageTail(
                 requireNonNull(baseHead.owner()),
                 lastPosition,

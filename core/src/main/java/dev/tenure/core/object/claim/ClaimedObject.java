@@ -19,6 +19,8 @@ import dev.tenure.core.object.residency.ObjectMemory;
 import dev.tenure.core.object.residency.RecordSpill;
 import dev.tenure.core.object.residency.StateResidency;
 import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.storage.head.LossReporter;
+import dev.tenure.core.storage.head.TrailingClaim;
 import dev.tenure.core.storage.history.Claim;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.History;
@@ -220,7 +222,7 @@ public final class ClaimedObject<R extends ResidentObject>
   @Override
   public void reportLoss(Position position, Position survivingPosition, Runnable onDone) {
     if (lossReporter == null) {
-      lossReporter = new LossReporter(host, key);
+      lossReporter = new LossReporter(host.heads(), key);
     }
     lossReporter.reportLoss(position, survivingPosition, onDone);
   }
@@ -419,12 +421,12 @@ public final class ClaimedObject<R extends ResidentObject>
 
   @Override
   public long getStateIdleNanos() {
-    return checkpointer.isCommitted() ? getResident().getStateIdleNanos() : 0;
+    return checkpointer.getOwnedHead().isCommitted() ? getResident().getStateIdleNanos() : 0;
   }
 
   @Override
   public boolean tryHibernate(ObjectState state) {
-    if (!checkpointer.isCommitted() || !getResident().tryHibernate()) {
+    if (!checkpointer.getOwnedHead().isCommitted() || !getResident().tryHibernate()) {
       return false;
     }
     edits.retainMarks(state);
@@ -452,7 +454,7 @@ public final class ClaimedObject<R extends ResidentObject>
 
   @Override
   public void waitForCommit(Runnable onCommitted) {
-    checkpointer.waitForCommit(onCommitted);
+    checkpointer.getOwnedHead().waitForCommit(onCommitted);
   }
 
   /** Whether no write of this epoch can follow {@code snapshot}. */
@@ -533,7 +535,7 @@ public final class ClaimedObject<R extends ResidentObject>
 
   /** Whether a checkpoint has started since {@code head} was confirmed. */
   public boolean hasCheckpointedSince(Head head) {
-    return getHead().revision() != head.revision() || checkpointer.isUploading();
+    return getHead().revision() != head.revision() || checkpointer.getOwnedHead().isUploading();
   }
 
   @Override
@@ -555,7 +557,7 @@ public final class ClaimedObject<R extends ResidentObject>
   }
 
   public long getFirstRequiredOffset() {
-    return checkpointer.getFirstRequiredOffset();
+    return checkpointer.getOwnedHead().getFirstRequiredOffset();
   }
 
   ObjectMemory getMemory() {
@@ -649,7 +651,7 @@ public final class ClaimedObject<R extends ResidentObject>
       transitionTo(Phase.STOPPING);
       ownership.getImageRefresher().cancelRefresh(residency);
       // Beside the commits of the last writes, for which the stop waits anyway.
-      updates.commitStopRecord();
+      checkpointer.getOwnedHead().commitStopRecord(() -> {});
       getResident()
           .stop(
               reason,

@@ -7,6 +7,7 @@ import dev.tenure.core.model.Pending;
 import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.object.model.PurgeMarks;
 import dev.tenure.core.object.model.PurgeRequest;
+import dev.tenure.core.storage.head.TrailingClaim;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeldHeads;
 import dev.tenure.core.storage.history.HistoryResult;
@@ -44,7 +45,7 @@ final class HeadUpdates {
 
   private final ClaimedObject<?> object;
   private final Checkpointer checkpointer;
-  private final Ownership<?> ownership;
+
   private final HostContext<?> host;
   private final TaskLimiter queue = new TaskLimiter(1);
   private long requestedWakeUpMillis = ResidentObject.NO_WAKE_UP;
@@ -56,14 +57,13 @@ final class HeadUpdates {
   private @Nullable TrailingClaim claim;
 
   private final Pending<Boolean> isClaimed = new Pending<>();
-  private @Nullable Pending<Boolean> isStopCommitted;
 
   HeadUpdates(
       ClaimedObject<?> object,
       Checkpointer checkpointer,
       Ownership<?> ownership,
       @Nullable TrailingClaim claim) {
-    this.ownership = ownership;
+
     this.claim = claim;
     if (claim == null) {
       isClaimed.complete(true);
@@ -369,29 +369,14 @@ final class HeadUpdates {
         });
   }
 
+  /** The stop record precedes the wake-up entry, with which another node can end the epoch. */
   private void submitLastWrite(Runnable write) {
     submitTask(
         _ -> {
           if (!object.hasEnded()) {
-            commitStopRecord().await(_ -> write.run());
+            checkpointer.getOwnedHead().commitStopRecord(write);
           }
         });
-  }
-
-  /** Commits the stop record that the last write needs (R23), unless that has started. */
-  Pending<Boolean> commitStopRecord() {
-    if (isStopCommitted == null) {
-      var isCommitted = new Pending<Boolean>();
-      isStopCommitted = isCommitted;
-      ownership.commitStopRecord(
-          object.getKey(),
-          object.getEpoch(),
-          releaseFloor -> {
-            object.awaitEnding(_ -> host.witnesses().waitForWitness(object.getKey(), releaseFloor));
-            isCommitted.complete(true);
-          });
-    }
-    return isStopCommitted;
   }
 
   private void handleDeleted(boolean isWritten) {
@@ -419,7 +404,7 @@ final class HeadUpdates {
         && snapshot.isEmpty()
         && !wakeUp.writesEntry()
         && wakeUp.indexedMillis() == object.getClaim().indexedWakeUpMillis()) {
-      checkpointer.storeDeferredWitness();
+      checkpointer.getOwnedHead().storeDeferredWitness();
       callback.accept(true);
       return;
     }

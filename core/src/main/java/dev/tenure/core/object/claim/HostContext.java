@@ -12,6 +12,8 @@ import dev.tenure.core.object.residency.ImageCache;
 import dev.tenure.core.object.residency.LoadMemory;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.Scheduler;
+import dev.tenure.core.storage.head.HeadContext;
+import dev.tenure.core.storage.head.WitnessQueue;
 import dev.tenure.core.storage.history.BatchStore;
 import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.LoadLimit;
@@ -31,24 +33,29 @@ public record HostContext<R extends ResidentObject>(
     SalvageStore salvageStore,
     BatchStore batches,
     ImageCache images,
-    WitnessWriter witnesses,
+    HeadContext heads,
     Placement placement) {
 
   public static <R extends ResidentObject> HostContext<R> create(
       NodeContext node, ActivationConfig config, ResidentFactory<R> factory, Placement placement) {
+    HistoryStore backgroundStore = createStore(node, node.backgroundBucket());
+    var salvageStore = new SalvageStore(createStore(node, node.backgroundBucket()));
+    var images =
+        new ImageCache(
+            node,
+            config.imageCapacityBytes() / node.getShardCount(),
+            config.history().snapshotPartBytes());
     return new HostContext<>(
         node,
         config,
         factory,
         createStore(node, node.objectBucket()),
-        createStore(node, node.backgroundBucket()),
-        new SalvageStore(createStore(node, node.backgroundBucket())),
+        backgroundStore,
+        salvageStore,
         new BatchStore(createStore(node, node.objectBucket())),
-        new ImageCache(
-            node,
-            config.imageCapacityBytes() / node.getShardCount(),
-            config.history().snapshotPartBytes()),
-        new WitnessWriter(node),
+        images,
+        new HeadContext(
+            node, backgroundStore, config.history(), salvageStore, images, new WitnessQueue(node)),
         placement);
   }
 

@@ -1,11 +1,9 @@
 package dev.tenure.core.object.claim;
 
 import dev.tenure.api.ObjectId;
-import dev.tenure.api.Position;
 import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
-import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.object.residency.ImageRefresher;
 import dev.tenure.core.object.residency.LoadMemory;
@@ -15,14 +13,11 @@ import dev.tenure.core.object.residency.StateLoader;
 import dev.tenure.core.object.residency.StateResidency;
 import dev.tenure.core.port.ExpiringMap;
 import dev.tenure.core.port.SlicedVisit;
+import dev.tenure.core.storage.head.OwnLog;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.Limits;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Comparator;
-import java.util.List;
-import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,12 +33,9 @@ public final class Ownership<R extends ResidentObject> {
   /** For the node. */
   private static final int MAX_CONCURRENT_CHECKPOINTS = 64;
 
-  private record CommitWaiter(long offset, Runnable onCommitted) {}
-
-  private record BarrierWaiter(long barrierId, Runnable onPassed) {}
-
   private final HostContext<R> host;
   private final ReplicatedLog log;
+  private final OwnLog ownLog;
   private final ByteWriter recordWriter = new ByteWriter();
   private final StateLoader loader;
   private final ImageRefresher imageRefresher;
@@ -53,19 +45,15 @@ public final class Ownership<R extends ResidentObject> {
   private final ObjectTable<ClaimedObject<R>> objects = new ObjectTable<>();
   private final ObjectMemory.Totals memoryTotals = new ObjectMemory.Totals();
   private final TaskLimiter checkpointLimiter;
-  private final PriorityQueue<CommitWaiter> commitWaiters =
-      new PriorityQueue<>(Comparator.comparingLong(CommitWaiter::offset));
 
-  private final ArrayDeque<BarrierWaiter> barrierWaiters = new ArrayDeque<>();
-  private final PriorityQueue<Long> heldOffsets = new PriorityQueue<>();
   private long requestedBytes;
   private long servedRequestNumber;
   private boolean isDraining;
-  private boolean isEnded;
 
   public Ownership(HostContext<R> host, ReplicatedLog log) {
     this.host = host;
     this.log = log;
+    this.ownLog = new OwnLog(host.heads(), log);
     this.failedPurges = new ExpiringMap<>(host.scheduler(), Duration.ofMinutes(1));
     this.spill = new RecordSpill(host.node(), log);
     this.loader = new StateLoader(host.node(), host.images());
@@ -76,6 +64,10 @@ public final class Ownership<R extends ResidentObject> {
 
   public HostContext<R> getHost() {
     return host;
+  }
+
+  public OwnLog getOwnLog() {
+    return ownLog;
   }
 
   public ReplicatedLog getLog() {
@@ -126,12 +118,12 @@ public final class Ownership<R extends ResidentObject> {
         SlicedVisit.Pace.SCAN,
         objects.iterateValues(),
         object -> {
-          if (!isEnded && !object.hasEnded()) {
+          if (!isEnded() && !object.hasEnded()) {
             visitor.accept(object);
           }
         },
         () -> {
-          if (!isEnded) {
+          if (!isEnded()) {
             onDone.run();
           }
         });
@@ -165,7 +157,7 @@ public final class Ownership<R extends ResidentObject> {
 
   /** Whether this node claims objects, memory aside. */
   public boolean isAccepting() {
-    return !isEnded
+    return !isEnded()
         && !isDraining
         && !host.cluster().isWithdrawn()
         && host.cluster().mayOwnObjects();
@@ -233,61 +225,11 @@ public final class Ownership<R extends ResidentObject> {
           visitor.accept(object);
         },
         () -> {
-          long floorOffset =
-              heldOffsets.isEmpty() ? floor[0] : Math.min(floor[0], heldOffsets.element());
+          long floorOffset = ownLog.limitFloor(floor[0]);
           log.advanceFloor(floorOffset);
           spill.advanceFloor(floorOffset);
           onDone.run();
         });
-  }
-
-  /** Runs {@code onCommitted} once {@code offset} is committed, and never if the log ends first. */
-  void waitForCommit(long offset, Runnable onCommitted) {
-    if (isEnded) {
-      return;
-    }
-    if (offset < log.getCommittedEnd()) {
-      onCommitted.run();
-    } else {
-      commitWaiters.add(new CommitWaiter(offset, onCommitted));
-    }
-  }
-
-  /** Runs {@code onPassed} once the log is known to have been open after this call (R2). */
-  void waitForBarrier(Runnable onPassed) {
-    if (!isEnded) {
-      barrierWaiters.add(new BarrierWaiter(log.startBarrier(), onPassed));
-    }
-  }
-
-  /**
-   * Commits a stop record, which precedes each CAS that ends an epoch of this incarnation (R23).
-   *
-   * @param onCommitted runs its argument once that CAS is resolved and its witness is stored. It
-   *     never runs if the log ends first.
-   */
-  public void commitStopRecord(ObjectKey objectKey, long epoch, Consumer<Runnable> onCommitted) {
-    var record =
-        new WriteRecord(new Position(epoch, 1), host.scheduler().getWallMillis(), "", 0, List.of());
-    long offset = log.append(objectKey.getStopKey(), ByteWriter.wrap(record.encode()));
-    Runnable releaseFloor = holdFloor(offset);
-    waitForCommit(offset, () -> onCommitted.accept(releaseFloor));
-  }
-
-  /** Keeps the floor at or below {@code offset} until the result runs. */
-  Runnable holdFloor(long offset) {
-    heldOffsets.add(offset);
-    return () -> heldOffsets.remove(offset);
-  }
-
-  public void handleLogProgress() {
-    while (!barrierWaiters.isEmpty()
-        && barrierWaiters.element().barrierId() <= log.getCompletedBarrier()) {
-      barrierWaiters.remove().onPassed().run();
-    }
-    while (!commitWaiters.isEmpty() && commitWaiters.element().offset() < log.getCommittedEnd()) {
-      commitWaiters.remove().onCommitted().run();
-    }
   }
 
   public void startDraining() {
@@ -299,15 +241,14 @@ public final class Ownership<R extends ResidentObject> {
   }
 
   public boolean isEnded() {
-    return isEnded;
+    return ownLog.isEnded();
   }
 
   /** Returns the visit that aborts the objects. Until then they wait as in a pause (R3). */
   public SlicedVisit<?> end() {
-    isEnded = true;
+    ownLog.end();
     spill.advanceFloor(Long.MAX_VALUE);
-    commitWaiters.clear();
-    barrierWaiters.clear();
+
     return SlicedVisit.start(
         host.scheduler(),
         SlicedVisit.Pace.ACTION,

@@ -6,7 +6,8 @@ import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
 import dev.tenure.core.object.claim.HostContext;
-import dev.tenure.core.object.claim.LossReporter;
+import dev.tenure.core.storage.head.HeadCommitter;
+import dev.tenure.core.storage.head.LossReporter;
 import dev.tenure.core.storage.history.HeadCheck;
 import dev.tenure.core.storage.history.HeadStatus;
 import dev.tenure.core.storage.history.HeadStatus.Damaged;
@@ -145,7 +146,9 @@ public record HeadSearch(
   private void refuseUnowned(Damaged damaged) {
     Runnable report = () -> reportDamage(damaged);
     Runnable recordAndReport =
-        () -> getHost().witnesses().recordOwnerless(key, id, damaged.witness(), report);
+        () ->
+            new HeadCommitter(getHost().backgroundStore(), key)
+                .raiseWitness(damaged.witness().markOwnerless(id), report);
     searchRevokedLogs(
         evidence ->
             runIfUnchanged(damaged, evidence == LogEvidence.NO_RECORD ? recordAndReport : report));
@@ -180,7 +183,7 @@ public record HeadSearch(
 
   private void reportDamage(Damaged damaged) {
     peers.getRefusedObjects().put(id, true);
-    new LossReporter(getHost(), key).reportDamage(damaged, () -> refuseObject(damaged));
+    new LossReporter(getHost().heads(), key).reportDamage(damaged, () -> refuseObject(damaged));
   }
 
   private void refuseObject(Damaged damaged) {

@@ -19,7 +19,6 @@ import dev.tenure.core.object.activation.Locator;
 import dev.tenure.core.object.claim.ActivationConfig;
 import dev.tenure.core.object.claim.ClaimedObject;
 import dev.tenure.core.object.claim.HostContext;
-import dev.tenure.core.object.claim.LossReporter;
 import dev.tenure.core.object.claim.ObjectEraser;
 import dev.tenure.core.object.claim.Ownership;
 import dev.tenure.core.object.claim.ResidentFactory;
@@ -285,7 +284,7 @@ public final class ObjectHost<R extends ResidentObject>
   @Override
   public void handleLogProgress() {
     if (current != null) {
-      current.ownership().handleLogProgress();
+      current.ownership().getOwnLog().handleProgress();
     }
   }
 
@@ -332,7 +331,7 @@ public final class ObjectHost<R extends ResidentObject>
 
   @Override
   public void storeSalvage(ObjectKey objectKey, List<byte[]> records, Runnable onDone) {
-    new LossReporter(host, objectKey).salvageRecords(records, onDone);
+    host.salvageStore().storeRecords(objectKey, records, onDone);
   }
 
   @Override
@@ -360,7 +359,7 @@ public final class ObjectHost<R extends ResidentObject>
       if (incarnation.ownership().getObjectCount() > 0
           || incarnation.locator().hasClaimsInProgress()
           || incarnation.receiver().expectsTransfer()
-          || host.witnesses().isBusy()) {
+          || host.heads().witnesses().isBusy()) {
         return;
       }
       incarnation.ownership().measureObjects(_ -> {}, () -> {});

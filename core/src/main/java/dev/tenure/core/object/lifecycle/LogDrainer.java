@@ -8,11 +8,15 @@ import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Succession.HeirLog;
 import dev.tenure.core.object.activation.Takeover;
-import dev.tenure.core.object.claim.HeadReplacer;
 import dev.tenure.core.object.claim.HostContext;
-import dev.tenure.core.object.claim.LossReporter;
 import dev.tenure.core.object.directory.TailResolver;
 import dev.tenure.core.port.Bucket;
+import dev.tenure.core.storage.head.HeadChange.Continuation;
+import dev.tenure.core.storage.head.HeadCommitter;
+import dev.tenure.core.storage.head.HeadResult;
+import dev.tenure.core.storage.head.HeadResult.Committed;
+import dev.tenure.core.storage.head.HeadResult.Replaced;
+import dev.tenure.core.storage.head.LossReporter;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadCheck;
 import dev.tenure.core.storage.history.HeadStatus;
@@ -88,7 +92,7 @@ public final class LogDrainer {
     private final ObjectKey objectKey;
     private final List<Position> epochEnds;
     private final LossReporter reporter;
-    private final HeadReplacer replacer;
+    private final HeadCommitter committer;
     private final DrainControl control;
     private final Runnable onDone;
     private int retryCount;
@@ -100,8 +104,8 @@ public final class LogDrainer {
       this.incarnation = incarnation;
       this.objectKey = object.key();
       this.epochEnds = object.epochEnds();
-      this.reporter = new LossReporter(host, objectKey);
-      this.replacer = new HeadReplacer(host, store, objectKey);
+      this.reporter = new LossReporter(host.heads(), objectKey);
+      this.committer = new HeadCommitter(store, objectKey);
       this.onDone = onDone;
     }
 
@@ -122,8 +126,7 @@ public final class LogDrainer {
             retryLater(damaged.reason());
         case Success<HeadStatus>(HeadStatus.Intact intact)
             when isWitnessLagging(intact.witness(), intact.stored().head()) ->
-            replacer.confirmEpoch(
-                intact.stored(), intact.witness(), this::checkHead, _ -> checkHead());
+            committer.confirmEpoch(intact.stored(), intact.witness(), _ -> checkHead());
         case Success<HeadStatus>(HeadStatus status) ->
             checkNeedsTail(
                 status,
@@ -193,8 +196,10 @@ public final class LogDrainer {
                   host.config().history().inlineBytes(),
                   head -> {
                     takeover.close();
-                    replacer.replaceHead(
-                        stored, status.witness(), onHead -> onHead.accept(head), this::handleWrite);
+                    committer.commit(
+                        new Continuation(
+                            host.heads(), stored, status.witness(), onHead -> onHead.accept(head)),
+                        this::handleWrite);
                   });
             } else {
               takeover.close();
@@ -226,13 +231,13 @@ public final class LogDrainer {
               });
     }
 
-    private void handleWrite(HeadReplacer.Result result) {
-      if (result instanceof HeadReplacer.Confirmed(StoredHead written)) {
+    private void handleWrite(HeadResult result) {
+      if (result instanceof Committed(StoredHead written)) {
         host.recordEvent("object_drained");
         salvageMissingRecords(written);
       } else {
         // A witness that refuses the head with its tail is ahead for another reason than this log.
-        hasSalvaged &= result instanceof HeadReplacer.Replaced;
+        hasSalvaged &= result instanceof Replaced;
         checkHead();
       }
     }

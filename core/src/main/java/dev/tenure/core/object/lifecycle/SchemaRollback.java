@@ -7,10 +7,12 @@ import dev.tenure.api.Position;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.activation.Takeover;
-import dev.tenure.core.object.claim.HeadReplacer;
 import dev.tenure.core.object.claim.HostContext;
 import dev.tenure.core.object.claim.RestoreEdit;
 import dev.tenure.core.object.directory.TailResolver;
+import dev.tenure.core.storage.head.HeadChange.Continuation;
+import dev.tenure.core.storage.head.HeadCommitter;
+import dev.tenure.core.storage.head.HeadResult.Committed;
 import dev.tenure.core.storage.history.EditUploader;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadStatus;
@@ -176,22 +178,20 @@ public record SchemaRollback(
   }
 
   private void writeHead(Head head) {
-    new HeadReplacer(host, host.urgentStore(), getKey())
-        .replaceHead(
-            status.stored(),
-            status.witness(),
-            onHead -> {
-              if (isExpired.getAsBoolean()) {
-                callback.accept(new Success<>(Optional.empty()));
-              } else {
-                onHead.accept(head);
-              }
-            },
+    Consumer<Consumer<Head>> checkExpiry =
+        onHead -> {
+          if (isExpired.getAsBoolean()) {
+            callback.accept(new Success<>(Optional.empty()));
+          } else {
+            onHead.accept(head);
+          }
+        };
+    Optional<Position> last = Optional.of(head.getLastPosition());
+    new HeadCommitter(host.urgentStore(), getKey())
+        .commit(
+            new Continuation(host.heads(), status.stored(), status.witness(), checkExpiry),
             result ->
-                callback.accept(
-                    new Success<>(
-                        Optional.of(head.getLastPosition())
-                            .filter(_ -> result instanceof HeadReplacer.Confirmed))));
+                callback.accept(new Success<>(last.filter(_ -> result instanceof Committed))));
   }
 
   private void refuseRestore(String reason) {

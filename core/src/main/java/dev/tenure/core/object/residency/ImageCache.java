@@ -14,6 +14,7 @@ import dev.tenure.core.port.Disk.Failure;
 import dev.tenure.core.port.Disk.Success;
 import dev.tenure.core.port.SlicedVisit;
 import dev.tenure.core.port.TimedDisk;
+import dev.tenure.core.storage.head.HeadContext;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryStore;
@@ -53,7 +54,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Thread: the event loop.
  */
-public final class ImageCache {
+public final class ImageCache implements HeadContext.Images {
   private static final Logger LOGGER = LoggerFactory.getLogger(ImageCache.class);
   private static final long MAX_AGE_MILLIS = TimeUnit.HOURS.toMillis(24);
 
@@ -394,6 +395,7 @@ public final class ImageCache {
     return position.equals(findImagePosition(objectKey));
   }
 
+  @Override
   public @Nullable Position findImagePosition(ObjectKey objectKey) {
     Image image = findImage(objectKey);
     return image == null ? null : image.id.position();
@@ -403,6 +405,7 @@ public final class ImageCache {
    * A pinned image stays until it is unpinned. It has the current state, and the erasure may be
    * that of an earlier object with this key.
    */
+  @Override
   public void removeImage(ObjectKey objectKey) {
     pins.computeIfPresent(objectKey, (_, pin) -> new Pin(pin.image, pin.stateHeapBytes, true));
     markChanged(objectKey);

@@ -89,6 +89,16 @@ public record Head(
         : surviving;
   }
 
+  /**
+   * Whether a cut, a changed pin or a new snapshot may have left blobs of {@code previous} behind.
+   */
+  public boolean mayDropBlobsOf(Head previous) {
+    SnapshotRef replaced = previous.manifest.snapshot();
+    return !isTombstone()
+        && (manifest.isCutFrom(previous.manifest)
+            || (replaced != null && !replaced.equals(manifest.snapshot())));
+  }
+
   public Position getLastPosition() {
     return manifest.getLast().position();
   }

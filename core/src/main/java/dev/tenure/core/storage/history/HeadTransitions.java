@@ -18,13 +18,13 @@ import org.jspecify.annotations.Nullable;
  *   <li>any state to tombstone: a deletion, which erases every epoch so far.
  * </ul>
  */
-final class HeadTransitions {
+public final class HeadTransitions {
   private HeadTransitions() {}
 
   /**
    * Throws an {@link InvariantViolationException} unless {@code after} may replace {@code before}.
    */
-  static void checkTransition(ObjectKey objectKey, Head before, Head after) {
+  public static void checkTransition(ObjectKey objectKey, Head before, Head after) {
     String violation = findViolation(objectKey, before, after);
     if (violation != null) {
       throw new InvariantViolationException(

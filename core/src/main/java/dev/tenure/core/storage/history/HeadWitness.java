@@ -270,28 +270,6 @@ public record HeadWitness(
   }
 
   /**
-   * Stores the witness of {@code head}, unless the bucket's is ahead of that head.
-   *
-   * @param expected an earlier read of the witness, which may be stale
-   * @param previousEpoch no epoch above it is known to precede {@code head}. A witness of one may
-   *     be from a claim of an earlier head that the bucket has put back, and refuses {@code head}
-   *     too.
-   * @param callback gets whether the witness confirms {@code head}
-   */
-  public static void confirmHead(
-      BucketClient bucket,
-      ObjectKey objectKey,
-      Optional<Bucket.Found> expected,
-      Head head,
-      long previousEpoch,
-      Consumer<Boolean> callback) {
-    Predicate<HeadWitness> isRefusing =
-        stored ->
-            stored.isAheadOf(head) || (stored.lacksEpochOf(head) && stored.epoch > previousEpoch);
-    of(head).replace(bucket, PREFIX + objectKey, expected, isRefusing, callback);
-  }
-
-  /**
    * Makes the heads before {@code head} count as damaged.
    *
    * @param callback gets false if the witness is ahead of {@code head}. In a later epoch, it may
@@ -378,7 +356,7 @@ public record HeadWitness(
     return equals(new HeadWitness(epoch, lastPosition, owner, baseEpoch));
   }
 
-  private byte[] encode() {
+  public byte[] encode() {
     var writer = new ByteWriter().writeVarint(epoch).writePosition(lastPosition);
     if (!hasBaselineFormat()) {
       Fields.writeOptional(writer, owner, (value, target) -> target.writeUuid(value.value()));
@@ -400,7 +378,7 @@ public record HeadWitness(
     return ENVELOPE.wrap(baseEpoch == UNKNOWN_EPOCH ? writer : writer.writeVarint(baseEpoch));
   }
 
-  private static HeadWitness decode(Optional<Bucket.Found> found) {
+  public static HeadWitness decode(Optional<Bucket.Found> found) {
     if (found.isEmpty()) {
       return ABSENT;
     }

@@ -263,6 +263,10 @@ public final class HistoryStore {
         callback);
   }
 
+  public void recordEvent(String eventName) {
+    events.recordEvent(eventName);
+  }
+
   public RandomGenerator getRandom() {
     return random;
   }
@@ -359,7 +363,7 @@ public final class HistoryStore {
   }
 
   /** Work for a hedged client, which clients wait for, does not queue behind checkpoints. */
-  private <T> void runOffLoop(Supplier<T> work, Consumer<T> onResult) {
+  public <T> void runOffLoop(Supplier<T> work, Consumer<T> onResult) {
     if (bucket.getUrgency() == BucketClient.Urgency.HEDGED) {
       scheduler.runUrgently(work, onResult);
     } else {

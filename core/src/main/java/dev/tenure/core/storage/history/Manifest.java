@@ -6,6 +6,7 @@ import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.MalformedDataException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,11 @@ public record Manifest(
 
   public Mark getLast() {
     return inline.last();
+  }
+
+  /** Whether it has another start or other pins than {@code previous}. */
+  public boolean isCutFrom(Manifest previous) {
+    return !Objects.equals(previous.cut, cut) || !previous.pinned.equals(pinned);
   }
 
   /** Returns the mark after which records are available. */

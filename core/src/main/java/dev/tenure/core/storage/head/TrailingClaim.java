@@ -1,4 +1,4 @@
-package dev.tenure.core.object.claim;
+package dev.tenure.core.storage.head;
 
 import dev.tenure.core.model.Succession.HeirLog;
 import dev.tenure.core.model.Verdict;

@@ -1,6 +1,7 @@
-package dev.tenure.core.object.claim;
+package dev.tenure.core.storage.head;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
@@ -9,7 +10,11 @@ import dev.tenure.core.model.Succession.HeirLog;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadStatus;
 import dev.tenure.core.storage.history.HeadWitness;
+import dev.tenure.core.storage.history.History;
+import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.history.LossReport;
+import dev.tenure.core.storage.history.RecordRun;
+import dev.tenure.core.storage.history.RunSource;
 import dev.tenure.core.storage.state.WriteRecord;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -34,12 +39,14 @@ public final class LossReporter {
 
   private static final int SALVAGE_PAGE_BYTES = 256 << 10;
 
-  private final HostContext<?> host;
+  private final HeadContext context;
+  private final NodeContext node;
   private final ObjectKey objectKey;
   private final Map<Long, Pending<Boolean>> reportsByEpoch = new HashMap<>();
 
-  public LossReporter(HostContext<?> host, ObjectKey objectKey) {
-    this.host = host;
+  public LossReporter(HeadContext context, ObjectKey objectKey) {
+    this.context = context;
+    this.node = context.node();
     this.objectKey = objectKey;
   }
 
@@ -47,7 +54,7 @@ public final class LossReporter {
    * Stores a client's unverified {@code position}, once for each epoch and a bounded number of
    * times. {@code onDone} runs afterwards, or after a timeout that does not end the upload.
    */
-  void reportLoss(Position position, Position survivingPosition, Runnable onDone) {
+  public void reportLoss(Position position, Position survivingPosition, Runnable onDone) {
     if (reportsByEpoch.size() < LossReport.MAX_SLOTS_PER_OBJECT
         || reportsByEpoch.containsKey(position.epoch())) {
       reportsByEpoch
@@ -78,17 +85,15 @@ public final class LossReporter {
     String evidence = log == null ? "an image" : "log " + log;
     Position surviving =
         Objects.requireNonNullElse(head.findUnexplainedLoss(position), Position.START);
-    host.witnesses()
-        .recordMissingWrite(
-            objectKey,
-            position,
-            log,
-            () -> reportLostWrites(position, surviving, evidence, onStored));
+    Runnable report = () -> reportLostWrites(position, surviving, evidence, onStored);
+    HeadWitness.read(
+        context.backgroundStore(),
+        objectKey,
+        witness -> raiseWitness(witness.extendTo(position, log), report));
   }
 
-  /** Keeps the encoded {@code records} that no head has. */
-  public void salvageRecords(List<byte[]> records, Runnable onStored) {
-    host.salvageStore().storeRecords(objectKey, records, onStored);
+  private void salvageRecords(List<byte[]> records, Runnable onStored) {
+    context.salvageStore().storeRecords(objectKey, records, onStored);
   }
 
   /**
@@ -102,7 +107,7 @@ public final class LossReporter {
     var epochs = new LinkedHashMap<Long, LoggedEpoch>();
     BiConsumer<List<byte[]>, Runnable> summarizePage =
         (records, next) ->
-            host.scheduler()
+            node.scheduler()
                 .runInBackground(
                     () -> LoggedEpoch.summarizeRecords(records),
                     page -> {
@@ -128,6 +133,45 @@ public final class LossReporter {
                 log, epochs, () -> reportMissingWrite(head, missingEnds.getLast(), log, salvage)));
   }
 
+  /**
+   * Reports and salvages the records of {@code owned} that {@code current} lacks, unless the log
+   * ends first. Its drain then does so.
+   */
+  void salvageOwnWrites(OwnedHead owned, Head current, boolean mayHaveSuccessor, Runnable onDone) {
+    History history = owned.getHistory();
+    Position last = history.getLast().position();
+    // While the log is open, only an import or a recovery can have declared this epoch as lost.
+    Position tableResult =
+        mayHaveSuccessor || current.isTombstone()
+            ? null
+            : new History(objectKey, current.manifest()).findSurvivingPosition(last);
+    Position surviving = tableResult != null ? tableResult : current.findUnexplainedLoss(last);
+    if (surviving == null || surviving.equals(last)) {
+      onDone.run();
+      return;
+    }
+    List<RunSource> runs = history.getLocalRuns().stream().filter(run -> run.length() > 0).toList();
+    Runnable salvage = () -> Countdown.runAll(runs, 1, this::salvageRun, onDone);
+    Runnable report = () -> reportLostWrites(last, surviving, "its previous owner", salvage);
+    owned.waitForCommit(() -> owned.getLog().waitForBarrier(report));
+  }
+
+  /** A run is unreadable only if the log ends. */
+  private void salvageRun(RunSource source, Runnable onStored) {
+    source.readRun(
+        result -> {
+          if (result instanceof Success<RecordRun>(RecordRun run)) {
+            node.scheduler()
+                .runInBackground(
+                    run::listEncodedRecords, records -> salvageRecords(records, onStored));
+          }
+        });
+  }
+
+  private void raiseWitness(HeadWitness witness, Runnable onStored) {
+    new HeadCommitter(context.backgroundStore(), objectKey).raiseWitness(witness, onStored);
+  }
+
   private static Position findMissingStart(Head head, Position end) {
     Position surviving = Objects.requireNonNull(head.findUnexplainedLoss(end));
     return new Position(end.epoch(), surviving.epoch() == end.epoch() ? surviving.sequence() : 0);
@@ -143,7 +187,7 @@ public final class LossReporter {
             onStored.run();
             return;
           }
-          host.cluster()
+          node.cluster()
               .readSuccession(
                   owner,
                   succession -> {
@@ -155,15 +199,11 @@ public final class LossReporter {
                     if (inherited == null) {
                       onStored.run();
                     } else {
-                      host.witnesses()
-                          .recordWitness(
-                              objectKey,
-                              witness.extendToHeir(inherited.first(), log),
-                              _ -> onStored.run());
+                      raiseWitness(witness.extendToHeir(inherited.first(), log), onStored);
                     }
                   });
         };
-    HeadWitness.read(host.backgroundStore(), objectKey, onWitness);
+    HeadWitness.read(context.backgroundStore(), objectKey, onWitness);
   }
 
   /** Salvages the records of the closed {@code log} that follow {@code after} in its epoch. */
@@ -177,7 +217,7 @@ public final class LossReporter {
       long maxBytes,
       BiConsumer<List<byte[]>, Runnable> visitor,
       Runnable onDone) {
-    host.cluster()
+    node.cluster()
         .fetchTail(
             log,
             objectKey,
@@ -198,7 +238,7 @@ public final class LossReporter {
             });
   }
 
-  void reportLostWrites(
+  private void reportLostWrites(
       Position lastPosition, Position survivingPosition, String evidence, Runnable onStored) {
     storeNodeReport(
         lastPosition.epoch(), survivingPosition, evidence + " at " + lastPosition, onStored);
@@ -210,9 +250,9 @@ public final class LossReporter {
         objectKey,
         position,
         survivingPosition);
-    host.recordEvent("client_position_unknown");
+    node.events().recordEvent("client_position_unknown");
     var isStored = new Pending<Boolean>();
-    host.scheduler().schedule(STORE_TIMEOUT_NANOS, () -> isStored.complete(false));
+    node.scheduler().schedule(STORE_TIMEOUT_NANOS, () -> isStored.complete(false));
     storeReport(position, survivingPosition, () -> isStored.complete(true));
     return isStored;
   }
@@ -224,13 +264,13 @@ public final class LossReporter {
         objectKey,
         survivingPosition,
         evidence);
-    host.recordEvent("loss_reported");
+    node.events().recordEvent("loss_reported");
     storeReport(new Position(epoch, 0), survivingPosition, onStored);
   }
 
   private void storeReport(Position position, Position survivingPosition, Runnable onStored) {
     new LossReport(
-            objectKey.toString(), position, survivingPosition, host.scheduler().getWallMillis())
-        .store(host.node().objectBucket(), onStored);
+            objectKey.toString(), position, survivingPosition, node.scheduler().getWallMillis())
+        .store(node.objectBucket(), onStored);
   }
 }

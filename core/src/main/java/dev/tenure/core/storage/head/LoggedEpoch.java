@@ -1,4 +1,4 @@
-package dev.tenure.core.object.claim;
+package dev.tenure.core.storage.head;
 
 import dev.tenure.api.Position;
 import dev.tenure.core.storage.history.LifecycleMarks;
