@@ -3,30 +3,65 @@ package dev.tenure.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
-import com.tngtech.archunit.core.domain.JavaMethod;
+import com.tngtech.archunit.core.domain.JavaCodeUnit;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import dev.tenure.core.model.ObjectKey;
-import dev.tenure.core.storage.history.Head;
-import dev.tenure.core.storage.history.HistoryStore;
-import java.util.UUID;
+import dev.tenure.core.storage.head.HeadCommitter;
+import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
-/** {@link HistoryStore#writeHead} checks each transition, so nothing else may store a head. */
+/** Nothing but the {@link HeadCommitter} and its parts stores a head or a witness. */
 class HeadWriterTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("dev.tenure.core", "dev.tenure.node", "dev.tenure.cli");
+
   @Test
-  void encodesAHeadOnlyForTheCheckedWrite() {
-    JavaClasses classes =
-        new ClassFileImporter()
-            .withImportOption(new ImportOption.DoNotIncludeTests())
-            .importPackages("dev.tenure.core", "dev.tenure.node", "dev.tenure.cli");
+  void encodesAHeadOrAWitnessOnlyForTheCommitter() {
+    // HeldHeads stores a copy under another prefix, and GenerationBucket answers a backup's read.
+    assertThat(findCallers("Head[.]encode"))
+        .containsOnly("HeadWriter", "HeldHeads", "GenerationBucket");
+    assertThat(findCallers("HeadWitness[.]encode")).containsOnly("WitnessWriter");
+  }
 
-    JavaMethod encode = classes.get(Head.class).getMethod("encode", ObjectKey.class, UUID.class);
+  @Test
+  void sendsTheirCasOnlyThroughTheCommitter() {
+    assertThat(findCallers("HeadWriter[.]<init>")).containsOnly("HeadCommitter");
+    assertThat(findCallers("WitnessWriter[.]<init>")).containsOnly("HeadCommitter", "WitnessQueue");
+    assertThat(findCallers("WitnessQueue[.]queue.*")).containsOnly("HeadCommitter", "OwnedHead");
+  }
 
-    // HeldHeads stores a copy under another prefix, OwnerHeadWriter compares two encodings, and
-    // GenerationBucket answers a read of a backup.
-    assertThat(encode.getAccessesToSelf())
-        .map(access -> access.getOriginOwner().getSimpleName())
-        .containsOnly("HistoryStore", "HeldHeads", "OwnerHeadWriter", "GenerationBucket");
+  /** Bytes that were read could be stored again without an encoding. */
+  @Test
+  void passesTheirKeysToAWriteInNoOtherClass() {
+    List<JavaCodeUnit> writers =
+        findCallingMethods("(ConditionalWriter|BucketSession)[.](write|create(Or|Once)).*");
+
+    assertThat(findCallingMethods("HistoryKeys[.]get(Head|Witness)Key"))
+        .filteredOn(writers::contains)
+        .map(HeadWriterTest::getTopLevelName)
+        .containsOnly("HeadWriter", "WitnessWriter");
+  }
+
+  private static List<String> findCallers(String memberPattern) {
+    return findCallingMethods(memberPattern).stream().map(HeadWriterTest::getTopLevelName).toList();
+  }
+
+  /**
+   * Returns the methods that call or refer to a matching {@code Class.member}, also in a lambda.
+   */
+  private static List<JavaCodeUnit> findCallingMethods(String memberPattern) {
+    var pattern = Pattern.compile("dev[.]tenure[.].*[.]" + memberPattern + "[(].*");
+    return CLASSES.stream()
+        .flatMap(origin -> origin.getCodeUnitAccessesFromSelf().stream())
+        .filter(access -> pattern.matcher(access.getTarget().getFullName()).matches())
+        .map(access -> access.getOrigin())
+        .toList();
+  }
+
+  private static String getTopLevelName(JavaCodeUnit method) {
+    return method.getOwner().getName().replaceAll(".*[.]|[$].*", "");
   }
 }

@@ -346,7 +346,7 @@ class RuleMutationTest {
                 "Math.max(epoch + 1, minEpoch)",
                 "epoch > baseEpoch ? epoch : minEpoch"),
             new Patch(
-                "storage.history.HeadTransitions",
+                "storage.head.HeadTransitions",
                 "return \"a new owner needs a higher epoch\";",
                 "return null;")),
         new Mutation(

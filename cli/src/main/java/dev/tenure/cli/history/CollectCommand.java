@@ -13,13 +13,16 @@ import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Succession;
 import dev.tenure.core.port.Bucket;
+import dev.tenure.core.storage.head.HeadChange.Amendment;
+import dev.tenure.core.storage.head.HeadCommitter;
+import dev.tenure.core.storage.head.HeadResult;
+import dev.tenure.core.storage.head.HeadResult.Replaced;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeldHeads;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryRewriter;
-import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.Manifest;
 import dev.tenure.core.storage.history.Mark;
 import dev.tenure.core.storage.history.Pins;
@@ -190,9 +193,12 @@ public final class CollectCommand implements Callable<Integer> {
             0);
     session.runOperation(
         onDone -> new HeldHeads(session.getStore()).preserveFinalHead(key, head, onDone));
-    HistoryStore.WriteResult result =
-        session.await(callback -> session.getStore().writeHead(key, stored, next, callback));
-    if (result instanceof HistoryStore.Replaced) {
+    HeadResult result =
+        session.await(
+            callback ->
+                new HeadCommitter(session.getStore(), key)
+                    .commit(new Amendment(stored, next), callback));
+    if (result instanceof Replaced) {
       return head;
     }
     cutCount.incrementAndGet();

@@ -17,6 +17,7 @@ import dev.tenure.core.log.segment.SegmentReader;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Peer;
+import dev.tenure.core.storage.head.HeadCommitter;
 import dev.tenure.core.storage.history.Claim;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
@@ -126,14 +127,16 @@ abstract class BackupFixtureTest extends EmulatedBucketTest {
     var witness =
         new HeadWitness(full.epoch(), full.lastPosition(), full.owner(), full.baseEpoch());
     try (BucketSession session = openSession("test")) {
-      session.runOperation(onDone -> witness.store(session.getBucketClient(), LARGE_KEY, onDone));
+      session.runOperation(
+          onDone -> new HeadCommitter(session.getStore(), LARGE_KEY).raiseWitness(witness, onDone));
     }
   }
 
   void storeCurrentWitness() {
     try (BucketSession session = openSession("test")) {
       HeadWitness witness = HeadWitness.of(session.readHead(LARGE_KEY).head());
-      session.runOperation(onDone -> witness.store(session.getBucketClient(), LARGE_KEY, onDone));
+      session.runOperation(
+          onDone -> new HeadCommitter(session.getStore(), LARGE_KEY).raiseWitness(witness, onDone));
     }
   }
 

@@ -9,10 +9,12 @@ import dev.tenure.cli.scan.ConsistentCut;
 import dev.tenure.cli.scan.ObjectScan;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.port.Bucket;
+import dev.tenure.core.storage.head.HeadChange.Amendment;
+import dev.tenure.core.storage.head.HeadCommitter;
+import dev.tenure.core.storage.head.HeadResult;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryKeys;
-import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.StoredHead;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -80,9 +82,10 @@ class DamageDuringCommandTest extends BackupFixtureTest {
             HistoryKeys.HEAD_PREFIX,
             2,
             () ->
-                cluster.<HistoryStore.WriteResult>await(
+                cluster.<HeadResult>await(
                     callback ->
-                        cluster.getStore().writeHead(LARGE_KEY, stored, tombstone, callback)));
+                        new HeadCommitter(cluster.getStore(), LARGE_KEY)
+                            .commit(new Amendment(stored, tombstone), callback)));
 
     assertThat(errors).isEmpty();
     assertThat(positions).containsEntry(LARGE_KEY, Position.START);

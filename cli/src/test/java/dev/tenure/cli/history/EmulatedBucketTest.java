@@ -7,9 +7,11 @@ import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.cli.common.ForwardingBucket;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.port.Bucket;
+import dev.tenure.core.storage.head.HeadChange.Amendment;
+import dev.tenure.core.storage.head.HeadCommitter;
+import dev.tenure.core.storage.head.HeadResult;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryConfig;
-import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.Manifest;
 import dev.tenure.core.storage.history.ManifestWriter;
 import dev.tenure.core.storage.history.RecordBuffer;
@@ -102,8 +104,10 @@ abstract class EmulatedBucketTest {
                 new ManifestWriter(session.getStore(), config, key, head)
                     .append(buffer.getRuns(), null, config.inlineBytes(), callback));
     Head next = head.advance(manifest, 1).withNewEpoch(id, null, 0);
-    session.<HistoryStore.WriteResult>await(
-        callback -> session.getStore().writeHead(key, stored, next, callback));
+    session.<HeadResult>await(
+        callback ->
+            new HeadCommitter(session.getStore(), key)
+                .commit(new Amendment(stored, next), callback));
   }
 
   void putObject(String key, byte[] body) throws IOException, InterruptedException {

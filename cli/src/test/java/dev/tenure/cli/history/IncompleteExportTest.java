@@ -11,6 +11,7 @@ import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.model.OutboxEntry;
 import dev.tenure.core.port.Bucket;
+import dev.tenure.core.storage.head.HeadCommitter;
 import dev.tenure.core.storage.history.BatchRecord;
 import dev.tenure.core.storage.history.BatchStore;
 import dev.tenure.core.storage.history.CreationMark;
@@ -270,7 +271,8 @@ class IncompleteExportTest extends MessageFixtureTest {
       byte[] earlier = session.readKey(HistoryKeys.getHeadKey(key)).orElseThrow().body();
       eraseObject(SIDE, "delete");
       HeadWitness witness = HeadWitness.of(session.readHead(key).head());
-      session.runOperation(onDone -> witness.store(session.getBucketClient(), key, onDone));
+      session.runOperation(
+          onDone -> new HeadCommitter(session.getStore(), key).raiseWitness(witness, onDone));
       session.deleteKey(HistoryKeys.getHeadKey(key));
       if (isRolledBack) {
         session.writeKey(HistoryKeys.getHeadKey(key), null, earlier);

@@ -10,10 +10,12 @@ import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Verdict;
 import dev.tenure.core.object.lifecycle.ObjectCommand.Result;
+import dev.tenure.core.storage.head.HeadChange.Amendment;
+import dev.tenure.core.storage.head.HeadCommitter;
+import dev.tenure.core.storage.head.HeadResult;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryKeys;
-import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.history.WakeUpEntry;
@@ -266,8 +268,10 @@ class ObjectRecoveryTest extends BackupFixtureTest {
     try (BucketSession session = openSession("test")) {
       StoredHead stored = session.readHead(LARGE_KEY);
       Head claimed = stored.head().advancePast(0).withNewEpoch(LARGE, owner, 0);
-      session.<HistoryStore.WriteResult>await(
-          callback -> session.getStore().writeHead(LARGE_KEY, stored, claimed, callback));
+      session.<HeadResult>await(
+          callback ->
+              new HeadCommitter(session.getStore(), LARGE_KEY)
+                  .commit(new Amendment(stored, claimed), callback));
       return claimed;
     }
   }

@@ -11,6 +11,7 @@ import dev.tenure.core.cluster.recovery.LossRecord;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Verdict;
+import dev.tenure.core.storage.head.HeadCommitter;
 import dev.tenure.core.storage.history.ErasureLimit;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
@@ -60,7 +61,8 @@ class RecoveryAfterLossTest extends BackupFixtureTest {
     Path file = Files.writeString(directory.resolve("large.jsonl"), createLine("large", "new"));
     try (BucketSession session = openSession("test")) {
       var witness = new HeadWitness(5, Position.START, null, 3);
-      session.runOperation(onDone -> witness.store(session.getBucketClient(), LARGE_KEY, onDone));
+      session.runOperation(
+          onDone -> new HeadCommitter(session.getStore(), LARGE_KEY).raiseWitness(witness, onDone));
 
       checkSuccess(run("import", file.toString()));
       checkSuccess(run("import", file.toString()));

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.storage.head.HeadCommitter;
 import dev.tenure.core.storage.history.ErasureLimit;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
@@ -85,10 +86,10 @@ class BucketInvariantTest {
       replaceKey(HEAD_KEY, released);
     }
     var access = new BucketAccess(bucket);
-    access.<Boolean>await(
-        callback ->
-            HeadWitness.of(tombstone)
-                .store(access.store.getBucket(), ObjectKey.of(FIRST), callback));
+    access.runOperation(
+        (store, onStored) ->
+            new HeadCommitter(store, ObjectKey.of(FIRST))
+                .raiseWitness(HeadWitness.of(tombstone), onStored));
 
     if (hadTombstone) {
       assertDoesNotThrow(() -> bucket.delete(key));

@@ -3,10 +3,13 @@ package dev.tenure.simulation.objects;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.storage.head.HeadChange.Amendment;
+import dev.tenure.core.storage.head.HeadCommitter;
+import dev.tenure.core.storage.head.HeadResult;
+import dev.tenure.core.storage.head.HeadResult.Committed;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryConfig;
-import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.Manifest;
 import dev.tenure.core.storage.history.ManifestWriter;
 import dev.tenure.core.storage.history.RecordBuffer;
@@ -101,9 +104,11 @@ final class RandomHistory {
   }
 
   void writeHead(Head head) {
-    HistoryStore.WriteResult result =
-        access.await(callback -> access.store.writeHead(KEY, stored, head, callback));
-    stored = ((HistoryStore.Written) result).stored();
+    HeadResult result =
+        access.await(
+            callback ->
+                new HeadCommitter(access.store, KEY).commit(new Amendment(stored, head), callback));
+    stored = ((Committed) result).stored();
   }
 
   Map<String, String> replay(long recordCount) {

@@ -8,6 +8,8 @@ import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.peer.Service;
 import dev.tenure.core.port.PeerNetwork;
+import dev.tenure.core.storage.head.HeadChange.Amendment;
+import dev.tenure.core.storage.head.HeadCommitter;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadState;
 import dev.tenure.core.storage.history.HeadWitness;
@@ -78,11 +80,11 @@ public final class ObjectEraser {
                     stored.head(),
                     null,
                     tombstone ->
-                        store.writeHead(
-                            objectKey,
-                            stored,
-                            tombstone,
-                            _ -> finishDeletion(host, objectKey, revision, maxEpoch, callback)));
+                        new HeadCommitter(store, objectKey)
+                            .commit(
+                                new Amendment(stored, tombstone),
+                                _ ->
+                                    finishDeletion(host, objectKey, revision, maxEpoch, callback)));
               } else {
                 eraseRemains(host, objectKey, stored.head(), callback);
               }
@@ -95,11 +97,9 @@ public final class ObjectEraser {
       ObjectKey objectKey,
       Head head,
       Consumer<HistoryResult<List<Boolean>>> callback) {
-    HeadWitness.of(head)
-        .store(
-            host.node().objectBucket(),
-            objectKey,
-            () -> host.salvageStore().eraseWrites(objectKey, callback));
+    new HeadCommitter(host.urgentStore(), objectKey)
+        .raiseWitness(
+            HeadWitness.of(head), () -> host.salvageStore().eraseWrites(objectKey, callback));
   }
 
   /**
@@ -143,7 +143,7 @@ public final class ObjectEraser {
       return;
     }
     Countdown.runAll(
-        List.of(HistoryKeys.getHeadKey(objectKey), HeadWitness.PREFIX + objectKey),
+        List.of(HistoryKeys.getHeadKey(objectKey), HistoryKeys.getWitnessKey(objectKey)),
         (key, onDeleted) ->
             host.node()
                 .objectBucket()

@@ -19,12 +19,15 @@ import dev.tenure.core.object.directory.TailResolver;
 import dev.tenure.core.object.lifecycle.ObjectCommand.Done;
 import dev.tenure.core.object.lifecycle.ObjectCommand.Failed;
 import dev.tenure.core.object.lifecycle.ObjectCommand.Result;
+import dev.tenure.core.storage.head.HeadChange.Amendment;
+import dev.tenure.core.storage.head.HeadCommitter;
+import dev.tenure.core.storage.head.HeadResult.Committed;
+import dev.tenure.core.storage.head.HeadResult.Replaced;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadCheck;
 import dev.tenure.core.storage.history.HeadStatus;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.HistoryResult.Success;
-import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.maintenance.HistoryCollector;
 import dev.tenure.wire.ErrorCode;
@@ -297,19 +300,16 @@ final class DeletionCommands<R extends ResidentObject> {
     }
 
     private void writeTombstone(StoredHead expected, Head tombstone) {
-      host.urgentStore()
-          .writeHead(
-              key,
-              expected,
-              tombstone,
+      new HeadCommitter(host.urgentStore(), key)
+          .commit(
+              new Amendment(expected, tombstone),
               result -> {
                 switch (result) {
-                  case HistoryStore.Written(StoredHead written) ->
-                      eraseRemains(id, written, callback);
-                  case HistoryStore.Replaced(Success<StoredHead>(StoredHead current))
+                  case Committed(StoredHead written) -> eraseRemains(id, written, callback);
+                  case Replaced(Success<StoredHead>(StoredHead current))
                       when current.head().erasureLimit().includes(tombstone.erasureLimit()) ->
                       eraseRemains(id, current, callback);
-                  case HistoryStore.Replaced _ -> readStatus(this::handleStatus);
+                  default -> readStatus(this::handleStatus);
                 }
               });
     }

@@ -8,7 +8,6 @@ import dev.tenure.core.port.Bucket;
 import dev.tenure.core.storage.head.HeadResult.Committed;
 import dev.tenure.core.storage.head.HeadResult.Replaced;
 import dev.tenure.core.storage.history.Head;
-import dev.tenure.core.storage.history.HeadTransitions;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HeldHeads;
 import dev.tenure.core.storage.history.HistoryKeys;

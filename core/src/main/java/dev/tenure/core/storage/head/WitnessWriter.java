@@ -7,6 +7,7 @@ import dev.tenure.core.model.Pending;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
+import dev.tenure.core.storage.history.HistoryKeys;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -43,7 +44,7 @@ record WitnessWriter(BucketClient bucket, ObjectKey objectKey) {
 
   Pending<Optional<Bucket.Found>> readVersion() {
     var version = new Pending<Optional<Bucket.Found>>();
-    bucket.get(HeadWitness.PREFIX + objectKey, version::complete);
+    bucket.get(HistoryKeys.getWitnessKey(objectKey), version::complete);
     return version;
   }
 
@@ -65,7 +66,7 @@ record WitnessWriter(BucketClient bucket, ObjectKey objectKey) {
     }
     new ConditionalWriter(bucket)
         .writeOrRecreate(
-            HeadWitness.PREFIX + objectKey,
+            HistoryKeys.getWitnessKey(objectKey),
             expected.map(Bucket.Found::etag).orElse(null),
             merged.encode(),
             () -> {},

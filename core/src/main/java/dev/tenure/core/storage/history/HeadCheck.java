@@ -115,7 +115,7 @@ public record HeadCheck(HistoryStore store, ObjectKey objectKey) {
             .formatted(
                 HistoryKeys.getHeadKey(objectKey),
                 isBehindWitness
-                    ? HeadWitness.PREFIX + objectKey
+                    ? HistoryKeys.getWitnessKey(objectKey)
                     : HistoryKeys.getBlobPrefix(objectKey)));
   }
 

@@ -3,7 +3,6 @@ package dev.tenure.core.storage.history;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.bucket.BucketClient;
-import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.bucket.Envelope;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
@@ -16,7 +15,6 @@ import dev.tenure.wire.MalformedDataException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -204,6 +202,23 @@ public record HeadWitness(
     return isOwnerless || (id == null && deletedEpoch > 0 && epoch <= deletedEpoch + 1);
   }
 
+  /** Adds the name, which a node that searches for the object needs. */
+  public HeadWitness withId(ObjectId objectId) {
+    return new HeadWitness(
+        Math.max(DAMAGED.epoch, epoch),
+        lastPosition,
+        owner,
+        baseEpoch,
+        erasureLimit,
+        objectId,
+        epochs,
+        losses,
+        minRevision,
+        appliedWorkDigest,
+        false,
+        firstRevision);
+  }
+
   /** Returns the witness of an object that no node runs. It is never {@link #isUnknown}. */
   public HeadWitness markOwnerless(ObjectId objectId) {
     return new HeadWitness(
@@ -256,68 +271,6 @@ public record HeadWitness(
             ? this
             : extendTo(new Position(epoch, lastSequence), owner);
     return inherited.extendTo(first, heir, true);
-  }
-
-  /** Stores this witness, unless the bucket has one that is as far. */
-  public void store(BucketClient bucket, ObjectKey objectKey, Runnable onDone) {
-    store(bucket, objectKey, _ -> onDone.run());
-  }
-
-  /** {@code callback} gets false if the bucket's witness has a later epoch. */
-  public void store(BucketClient bucket, ObjectKey objectKey, Consumer<Boolean> callback) {
-    String key = PREFIX + objectKey;
-    bucket.get(key, found -> replace(bucket, key, found, _ -> false, callback));
-  }
-
-  /**
-   * Makes the heads before {@code head} count as damaged.
-   *
-   * @param callback gets false if the witness is ahead of {@code head}. In a later epoch, it may
-   *     confirm the claim of an earlier head that the bucket has put back.
-   */
-  public static void excludeEarlierHeads(
-      BucketClient bucket, ObjectKey objectKey, Head head, Consumer<Boolean> callback) {
-    String key = PREFIX + objectKey;
-    HeadWitness witness = createForCollection(head);
-    bucket.get(
-        key,
-        found -> witness.replace(bucket, key, found, stored -> stored.isAheadOf(head), callback));
-  }
-
-  /** Like {@link #store}, without the read, for an object that probably has no witness. */
-  public void create(BucketClient bucket, ObjectKey objectKey, Runnable onDone) {
-    replace(bucket, PREFIX + objectKey, Optional.empty(), _ -> false, _ -> onDone.run());
-  }
-
-  private void replace(
-      BucketClient bucket,
-      String key,
-      Optional<Bucket.Found> found,
-      Predicate<HeadWitness> isRefusing,
-      Consumer<Boolean> callback) {
-    HeadWitness stored = decode(found);
-    if (isRefusing.test(stored)) {
-      callback.accept(false);
-      return;
-    }
-    HeadWitness merged = mergeWith(stored);
-    if (merged.equals(stored)) {
-      callback.accept(stored.epoch <= epoch);
-      return;
-    }
-    new ConditionalWriter(bucket)
-        .writeOrRecreate(
-            key,
-            found.map(Bucket.Found::etag).orElse(null),
-            merged.encode(),
-            () -> {},
-            outcome -> {
-              if (outcome instanceof ConditionalWriter.Superseded(Bucket.Found current)) {
-                replace(bucket, key, Optional.of(current), isRefusing, callback);
-              } else {
-                callback.accept(stored.epoch <= epoch);
-              }
-            });
   }
 
   /** Within an epoch, the sequence only rises, and a release or a deletion is final. */

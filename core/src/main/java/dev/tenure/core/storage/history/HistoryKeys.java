@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The bucket keys of heads and of history blobs. */
+/** The bucket keys of heads, witnesses and history blobs. */
 public final class HistoryKeys {
   public static final String HEAD_PREFIX = "heads/";
   public static final String BLOB_PREFIX = "history/";
@@ -20,6 +20,10 @@ public final class HistoryKeys {
 
   public static String getHeadKey(ObjectKey objectKey) {
     return HEAD_PREFIX + objectKey;
+  }
+
+  public static String getWitnessKey(ObjectKey objectKey) {
+    return HeadWitness.PREFIX + objectKey;
   }
 
   /** Returns the object of a head's key; empty for a key that Tenure did not write. */

@@ -2,7 +2,6 @@ package dev.tenure.core.storage.history;
 
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.ConditionalWriter;
-import dev.tenure.core.bucket.ConditionalWriter.Applied;
 import dev.tenure.core.bucket.ConditionalWriter.Superseded;
 import dev.tenure.core.bucket.Priority;
 import dev.tenure.core.memory.MemoryAccount;
@@ -10,7 +9,6 @@ import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.InvariantViolationException;
 import dev.tenure.core.model.ObjectKey;
-import dev.tenure.core.model.RandomIds;
 import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Bucket.Found;
@@ -23,31 +21,19 @@ import dev.tenure.core.storage.state.SnapshotDecoder;
 import dev.tenure.wire.MalformedDataException;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Reads and writes single heads and blobs. Encoding and decoding run off the loop.
+ * Reads single heads, and reads and writes single blobs. Encoding and decoding run off the loop.
  *
  * <p>Thread: the event loop.
  */
 public final class HistoryStore {
-  private static final Logger LOGGER = LoggerFactory.getLogger(HistoryStore.class);
-
-  /** The outcome of a head CAS. */
-  public sealed interface WriteResult {}
-
-  public record Written(StoredHead stored) implements WriteResult {}
-
-  /** Another writer replaced the head, possibly after our write was applied (R4). */
-  public record Replaced(HistoryResult<StoredHead> current) implements WriteResult {}
 
   /** The budget of a command that runs outside a node. */
   private static final long STANDALONE_BUDGET_BYTES = 2L << 30;
@@ -129,7 +115,11 @@ public final class HistoryStore {
 
   /** Reads a head; a missing key gives {@link StoredHead#ABSENT}. */
   public void readHead(ObjectKey objectKey, Consumer<HistoryResult<StoredHead>> callback) {
-    readHead(objectKey, found -> decodeHead(objectKey, found), StoredHead.ABSENT, callback);
+    readHead(
+        objectKey,
+        found -> new StoredHead(Head.decode(objectKey, found.body()), found.etag()),
+        StoredHead.ABSENT,
+        callback);
   }
 
   /** Reads a head with {@code decoder}. A large one waits for the {@link HeadMemory} first. */
@@ -157,78 +147,6 @@ public final class HistoryStore {
                         key,
                         size,
                         found -> decode.accept(found, callback.andThen(_ -> release.run())))));
-  }
-
-  /**
-   * Replaces {@code expected} with a later revision, also if the bucket has lost it (R18). The
-   * caller has one CAS per key at a time.
-   */
-  public void writeHead(
-      ObjectKey objectKey, StoredHead expected, Head head, Consumer<WriteResult> callback) {
-    String key = HistoryKeys.getHeadKey(objectKey);
-    Runnable onMissing =
-        () -> {
-          LOGGER.error("the bucket has lost a head, which is written again: key={}", key);
-          events.recordEvent("head_recreated");
-        };
-    encodeHead(
-        objectKey,
-        expected,
-        head,
-        body ->
-            writer.writeOrRecreate(
-                key,
-                expected.etag(),
-                body,
-                onMissing,
-                outcome -> reportWrite(objectKey, head, outcome, callback)));
-  }
-
-  /**
-   * Like {@link #writeHead}, but reports a lost head as replaced by {@link StoredHead#ABSENT}. The
-   * lost one may have been later than {@code expected}, which a new epoch would hide (R18).
-   */
-  public void writeNewEpoch(
-      ObjectKey objectKey, StoredHead expected, Head head, Consumer<WriteResult> callback) {
-    Consumer<Optional<ConditionalWriter.Outcome>> onResult =
-        result ->
-            result.ifPresentOrElse(
-                outcome -> reportWrite(objectKey, head, outcome, callback),
-                () -> callback.accept(new Replaced(new Success<>(StoredHead.ABSENT))));
-    encodeHead(
-        objectKey,
-        expected,
-        head,
-        body ->
-            writer.writeUnlessDeleted(
-                HistoryKeys.getHeadKey(objectKey), expected.etag(), body, onResult));
-  }
-
-  private void reportWrite(
-      ObjectKey objectKey,
-      Head head,
-      ConditionalWriter.Outcome outcome,
-      Consumer<WriteResult> callback) {
-    switch (outcome) {
-      case Applied(String etag) -> callback.accept(new Written(new StoredHead(head, etag)));
-      case Superseded(Found found) ->
-          compute(
-              () -> decodeHead(objectKey, found),
-              current -> callback.accept(new Replaced(current)));
-    }
-  }
-
-  /** Checks the transition, and first preserves what a hold needs of a head that it deletes. */
-  private void encodeHead(
-      ObjectKey objectKey, StoredHead expected, Head head, Consumer<byte[]> onEncoded) {
-    HeadTransitions.checkTransition(objectKey, expected.head(), head);
-    UUID writerId = RandomIds.createId(random);
-    Runnable write = () -> runOffLoop(() -> head.encode(objectKey, writerId), onEncoded);
-    if (head.isTombstone() && expected.head().isLive()) {
-      new HeldHeads(this).preserveFinalHead(objectKey, expected.head(), write);
-    } else {
-      write.run();
-    }
   }
 
   /** Finds the highest head revision that the object's blobs were uploaded for; 0 if none. */
@@ -413,9 +331,5 @@ public final class HistoryStore {
         _ ->
             probe.accept(
                 () -> bucket.tryGet(key, expectedBytes, failsInOutage, onAnswer, onUnreadable)));
-  }
-
-  private static StoredHead decodeHead(ObjectKey objectKey, Found found) {
-    return new StoredHead(Head.decode(objectKey, found.body()), found.etag());
   }
 }

@@ -6,6 +6,9 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.storage.head.HeadChange.Installation;
+import dev.tenure.core.storage.head.HeadCommitter;
+import dev.tenure.core.storage.head.HeadResult.Committed;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadStatus;
 import dev.tenure.core.storage.history.HeadWitness;
@@ -68,10 +71,9 @@ public record HeadInstaller(HistoryStore store, ClusterIdentity cluster, OwnerRe
    * interrupted command leaves such a head, and so did each restore of earlier releases.
    */
   public void storeMissingWitness(ObjectKey key, HeadStatus status, Consumer<Boolean> callback) {
-    Head head = status.stored().head();
-
     if (status instanceof HeadStatus.Intact intact && intact.lacksWitness()) {
-      HeadWitness.of(head).create(store.getBucket(), key, () -> callback.accept(true));
+      new HeadCommitter(store, key)
+          .createWitness(HeadWitness.of(status.stored().head()), () -> callback.accept(true));
     } else {
       callback.accept(false);
     }
@@ -165,22 +167,16 @@ public record HeadInstaller(HistoryStore store, ClusterIdentity cluster, OwnerRe
             .raiseErasureLimit(target.status().witness().erasureLimit())
             // The time exceeds the revision of a lost head, which its blobs may not show.
             .advancePast(Math.max(target.baseRevision(), store.getScheduler().getWallMillis()));
-    store.writeNewEpoch(
-        target.key(),
-        target.status().stored(),
-        next,
-        result -> {
-          if (result instanceof HistoryStore.Written(StoredHead written)) {
-            HeadWitness.of(next)
-                .create(
-                    store.getBucket(), target.key(), () -> callback.accept(new Success<>(written)));
-          } else {
-            callback.accept(
-                new Failure<>(
-                    Cause.CONFLICT,
-                    "was opened, deleted or collected in the cluster during this command; stop its clients, and run this again"));
-          }
-        });
+    String conflict =
+        "was opened, deleted or collected in the cluster during this command; stop its clients, and run this again";
+    new HeadCommitter(store, target.key())
+        .commit(
+            new Installation(target.status().stored(), next),
+            result ->
+                callback.accept(
+                    result instanceof Committed(StoredHead written)
+                        ? new Success<>(written)
+                        : new Failure<>(Cause.CONFLICT, conflict)));
   }
 
   private Target createTarget(ObjectKey key, HeadStatus status, long blobRevision) {

@@ -5,6 +5,9 @@ import static dev.tenure.core.storage.history.HistoryResult.chain;
 import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.port.Bucket;
+import dev.tenure.core.storage.head.HeadChange.Amendment;
+import dev.tenure.core.storage.head.HeadCommitter;
+import dev.tenure.core.storage.head.HeadResult.Committed;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadCheck;
 import dev.tenure.core.storage.history.HeadWitness;
@@ -85,11 +88,10 @@ public final class HistoryCollector {
             callback.accept(head);
           } else {
             Head next = head.advancePast(blobRevision);
-            store.writeHead(
-                objectKey,
-                tombstone,
-                next,
-                result -> callback.accept(result instanceof HistoryStore.Written ? next : head));
+            new HeadCommitter(store, objectKey)
+                .commit(
+                    new Amendment(tombstone, next),
+                    result -> callback.accept(result instanceof Committed ? next : head));
           }
         });
   }
@@ -179,17 +181,16 @@ public final class HistoryCollector {
                                     ReachableBlobs.findBlobs(
                                         store, objectKey, held.manifest(), next),
                                 chain(callback, deleteOthers))));
-    HeadWitness.excludeEarlierHeads(
-        store.getBucket(),
-        objectKey,
-        head,
-        isLatest -> {
-          if (isLatest) {
-            readHeldHeads.run();
-          } else {
-            collectForCurrentHead(objectKey, callback);
-          }
-        });
+    new HeadCommitter(store, objectKey)
+        .excludeEarlierHeads(
+            head,
+            isLatest -> {
+              if (isLatest) {
+                readHeldHeads.run();
+              } else {
+                collectForCurrentHead(objectKey, callback);
+              }
+            });
   }
 
   /** A later head may continue one that the bucket has put back, and reach its blobs (R18). */

@@ -15,6 +15,7 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
 import dev.tenure.core.model.Succession;
 import dev.tenure.core.model.Succession.HeirLog;
+import dev.tenure.core.storage.head.HeadCommitter;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadCheck;
 import dev.tenure.core.storage.history.HeadStatus;
@@ -143,30 +144,14 @@ public final class OwnerResolver {
               && needsSearch(status)
               && !isSearchPossible(status)
               && !nodeNames.isEmpty()) {
-            storeName(key, id, status.witness(), () -> resolveOwner(key, callback));
+            // A node gets only the key from a wake-up entry, and reads the name from the witness.
+            new HeadCommitter(store, key)
+                .createWitness(status.witness().withId(id), () -> resolveOwner(key, callback));
           } else {
             checkCandidates(key, status, callback);
           }
         };
     awaitLogs(() -> new HeadCheck(store, key).classifyHead(chain(callback, onStatus)));
-  }
-
-  /** A node gets only the key from a wake-up entry, and reads the name from the witness. */
-  private void storeName(ObjectKey key, ObjectId id, HeadWitness stored, Runnable onDone) {
-    new HeadWitness(
-            Math.max(1, stored.epoch()),
-            stored.lastPosition(),
-            stored.owner(),
-            stored.baseEpoch(),
-            stored.erasureLimit(),
-            id,
-            stored.epochs(),
-            stored.losses(),
-            stored.minRevision(),
-            stored.appliedWorkDigest(),
-            false,
-            stored.firstRevision())
-        .create(store.getBucket(), key, onDone);
   }
 
   /**

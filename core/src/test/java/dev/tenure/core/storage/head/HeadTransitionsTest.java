@@ -1,4 +1,4 @@
-package dev.tenure.core.storage.history;
+package dev.tenure.core.storage.head;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +8,11 @@ import dev.tenure.api.Position;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.InvariantViolationException;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.storage.history.CreationMark;
+import dev.tenure.core.storage.history.ErasureLimit;
+import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.Manifest;
+import dev.tenure.core.storage.history.PurgeTime;
 import dev.tenure.wire.FormatVersion;
 import java.util.List;
 import java.util.UUID;

@@ -1,12 +1,14 @@
-package dev.tenure.core.storage.history;
+package dev.tenure.core.storage.head;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.InvariantViolationException;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadState;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks each head write. {@link HistoryStore#writeHead} calls it, and nothing else writes a head.
+ * Checks each head write.
  *
  * <p>The revision rises. The epoch and the erasure limit do not fall, and a creation mark is only
  * replaced by another. The transitions are:
@@ -18,13 +20,13 @@ import org.jspecify.annotations.Nullable;
  *   <li>any state to tombstone: a deletion, which erases every epoch so far.
  * </ul>
  */
-public final class HeadTransitions {
+final class HeadTransitions {
   private HeadTransitions() {}
 
   /**
    * Throws an {@link InvariantViolationException} unless {@code after} may replace {@code before}.
    */
-  public static void checkTransition(ObjectKey objectKey, Head before, Head after) {
+  static void checkTransition(ObjectKey objectKey, Head before, Head after) {
     String violation = findViolation(objectKey, before, after);
     if (violation != null) {
       throw new InvariantViolationException(
