@@ -391,11 +391,11 @@ class RuleMutationTest {
             "declaresTheLossAndTellsTheClient",
             "P3: socket-1 holds keys",
             new Patch(
-                "storage.history.History",
+                "storage.history.Lineage",
                 "Position findSurvivingPosition(Position position) {",
                 """
                 Position findSurvivingPosition(Position position) {
-                  if (position.sequence() <= getLast().sequence()) return position;\
+                  if (position.sequence() <= last.sequence()) return position;\
                 """)),
         new Mutation(
             "R16: a client's state is not in the record",

@@ -8,6 +8,7 @@ import dev.tenure.core.storage.history.BucketHistories.StoredObject;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryPoint;
+import dev.tenure.core.storage.history.Lineage;
 import dev.tenure.core.storage.history.Mark;
 import java.util.Arrays;
 
@@ -69,14 +70,15 @@ record Ancestry(Head previous, Mark last, byte[] lastRecord) {
   private boolean containsLastWrite(BucketSession source, StoredObject current) {
     History history = current.history();
     Position position = last.position();
-    if (position.epoch() <= current.head().claim().baseEpoch()) {
+    Lineage.Status status = history.getLineage(current.head().claim()).classifyPosition(position);
+    if (status == Lineage.Status.ERASED) {
       return false;
     }
     if (last.sequence() < history.manifest().getStart().sequence()) {
       // The record is purged. The epoch table outlives it, for the latest epochs.
-      Position surviving = history.findSurvivingPosition(position);
+
       return current.head().revision() > previous.revision()
-          && (surviving == null || surviving.equals(position));
+          && (status == Lineage.Status.PRESENT || status == Lineage.Status.UNKNOWN);
     }
     if (!last.equals(
         source.findRetainedPrefixEnd(history, new HistoryPoint.AtPosition(position)))) {

@@ -424,7 +424,13 @@ public class InheritanceTest extends DamageFixture {
     setHeadsWritable(true);
 
     assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1");
-    assertThat(objects.readHead(FIRST).claim().explainsAbsence(positions.getFirst())).isTrue();
+    assertThat(
+            objects
+                .readHead(FIRST)
+                .getLineage()
+                .classifyPosition(positions.getFirst())
+                .isExplainedAbsence())
+        .isTrue();
     objects.returnDisk(disk);
     assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=12");
   }
@@ -449,7 +455,8 @@ public class InheritanceTest extends DamageFixture {
     objects.runFor(Duration.ofMinutes(15));
 
     assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1");
-    assertThat(objects.readHead(FIRST).claim().explainsAbsence(position)).isTrue();
+    assertThat(objects.readHead(FIRST).getLineage().classifyPosition(position).isExplainedAbsence())
+        .isTrue();
     checkAppliedSalvage(true, "a=13");
   }
 

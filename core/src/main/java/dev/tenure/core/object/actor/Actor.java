@@ -456,7 +456,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
    */
   void handleDivergence(Position position, Position survivingPosition, Effect answer) {
     host.recordEvent("client_diverged");
-    if (!owned.isUndeclaredLoss(position, survivingPosition)) {
+    if (!owned.getLineage().isUndeclaredLoss(position, survivingPosition)) {
       submitOutput(answer);
       return;
     }

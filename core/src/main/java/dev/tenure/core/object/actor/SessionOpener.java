@@ -11,6 +11,7 @@ import dev.tenure.core.session.Session;
 import dev.tenure.core.session.SessionTable;
 import dev.tenure.core.session.endpoint.SessionAttachment;
 import dev.tenure.core.storage.history.HistoryResult;
+import dev.tenure.core.storage.history.Lineage;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
@@ -195,10 +196,11 @@ final class SessionOpener {
 
   /** A mirror that only the bucket could check gets the state, so that no outage delays it. */
   private void checkMirrors(List<ClientFrame.Mirror> mirrors) {
+    Lineage lineage = actor.getOwned().getLineage();
     session.open(
         () -> actor.offer(work),
         mirrors.stream()
-            .filter(mirror -> actor.getOwned().isRecentPosition(mirror.position()))
+            .filter(mirror -> lineage.classifyPosition(mirror.position()) == Lineage.Status.PRESENT)
             .toList());
   }
 

@@ -29,6 +29,7 @@ import dev.tenure.core.storage.history.HistoryReader;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.core.storage.history.Lineage;
 import dev.tenure.core.storage.history.LostWrites;
 import dev.tenure.core.storage.history.Manifest;
 import dev.tenure.core.storage.history.RestoredState;
@@ -215,8 +216,8 @@ public final class ClaimedObject<R extends ResidentObject>
   }
 
   @Override
-  public boolean isUndeclaredLoss(Position position, Position survivingPosition) {
-    return getClaim().isUndeclaredLoss(position, survivingPosition);
+  public Lineage getLineage() {
+    return getHistory().getLineage(getClaim());
   }
 
   @Override
@@ -266,11 +267,6 @@ public final class ClaimedObject<R extends ResidentObject>
   @Override
   public boolean needsBucketToCheck(Position position) {
     return HistoryReader.needsBucketToCheck(getHistory(), position);
-  }
-
-  @Override
-  public boolean isRecentPosition(Position position) {
-    return position.sequence() == 0 || getHistory().isKnownToContain(position);
   }
 
   @Override

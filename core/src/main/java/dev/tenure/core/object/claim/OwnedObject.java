@@ -9,6 +9,7 @@ import dev.tenure.core.storage.history.Claim;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryResult;
+import dev.tenure.core.storage.history.Lineage;
 import dev.tenure.core.storage.history.LostWrites;
 import dev.tenure.core.storage.history.RestoredState;
 import dev.tenure.core.storage.state.ObjectState;
@@ -82,8 +83,8 @@ public interface OwnedObject {
 
   Head getHead();
 
-  /** See {@link Claim#isUndeclaredLoss}. */
-  boolean isUndeclaredLoss(Position position, Position survivingPosition);
+  /** Includes the records that no head holds. */
+  Lineage getLineage();
 
   /**
    * Records that a client holds the lost {@code position}. In a bucket outage, {@code onDone} runs
@@ -106,9 +107,6 @@ public interface OwnedObject {
 
   /** Whether {@link #findSurvivingPosition} has to read the bucket. */
   boolean needsBucketToCheck(Position position);
-
-  /** Whether {@code position} is in the history, as far as that is known without the bucket. */
-  boolean isRecentPosition(Position position);
 
   /** Finds the {@code salvaged} writes that the history lacks. */
   void selectLostWrites(List<WriteRecord> salvaged, Consumer<HistoryResult<LostWrites>> callback);

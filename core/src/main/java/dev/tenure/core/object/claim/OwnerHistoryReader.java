@@ -46,7 +46,7 @@ record OwnerHistoryReader(
         result -> {
           if (result instanceof Failure<Position> failure
               && failure.cause() == HistoryResult.Cause.EXPIRED) {
-            callback.accept(new Success<>(getHead().claim().findSurvivingPosition(position)));
+            callback.accept(new Success<>(getHead().getLineage().judgeExpiredPosition(position)));
           } else {
             callback.accept(result);
           }

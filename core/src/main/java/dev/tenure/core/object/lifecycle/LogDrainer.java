@@ -243,7 +243,7 @@ public final class LogDrainer {
     }
 
     private List<Position> selectMissingEnds(Head head) {
-      return epochEnds.stream().filter(end -> head.findUnexplainedLoss(end) != null).toList();
+      return epochEnds.stream().filter(end -> head.getLineage().hasLost(end)).toList();
     }
 
     /** Only a head that the bucket has lost or rolled back can lack a record here (R18). */

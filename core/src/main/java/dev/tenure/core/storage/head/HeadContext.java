@@ -27,6 +27,6 @@ public record HeadContext(
   /** Returns the position of this node's image if {@code head} has lost that write. */
   public @Nullable Position findImageAheadOf(ObjectKey objectKey, Head head) {
     Position imaged = images.findImagePosition(objectKey);
-    return imaged == null || head.findUnexplainedLoss(imaged) == null ? null : imaged;
+    return imaged != null && head.getLineage().hasLost(imaged) ? imaged : null;
   }
 }

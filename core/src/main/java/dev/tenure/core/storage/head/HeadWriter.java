@@ -191,13 +191,13 @@ record HeadWriter(HistoryStore store, ObjectKey objectKey) {
     return current.epoch() < own.epoch()
         && current.isLive()
         && Objects.equals(current.manifest().cut(), own.manifest().cut())
-        && own.findUnexplainedLoss(current.getLastPosition()) == null;
+        && !own.getLineage().hasLost(current.getLastPosition());
   }
 
   /** Whether {@code current} has no claim and no write that {@code own} does not follow. */
   private static boolean isCoveredBy(Head current, Head own) {
     return current.revision() <= own.revision()
         && current.epoch() <= own.epoch()
-        && own.findUnexplainedLoss(current.getLastPosition()) == null;
+        && !own.getLineage().hasLost(current.getLastPosition());
   }
 }

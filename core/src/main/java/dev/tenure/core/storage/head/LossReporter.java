@@ -12,6 +12,7 @@ import dev.tenure.core.storage.history.HeadStatus;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.core.storage.history.Lineage;
 import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.core.storage.history.RecordRun;
 import dev.tenure.core.storage.history.RunSource;
@@ -83,8 +84,7 @@ public final class LossReporter {
   void reportMissingWrite(
       Head head, Position position, @Nullable IncarnationId log, Runnable onStored) {
     String evidence = log == null ? "an image" : "log " + log;
-    Position surviving =
-        Objects.requireNonNullElse(head.findUnexplainedLoss(position), Position.START);
+    Position surviving = head.getLineage().findForkPosition(position);
     Runnable report = () -> reportLostWrites(position, surviving, evidence, onStored);
     HeadWitness.read(
         context.backgroundStore(),
@@ -141,18 +141,21 @@ public final class LossReporter {
     History history = owned.getHistory();
     Position last = history.getLast().position();
     // While the log is open, only an import or a recovery can have declared this epoch as lost.
-    Position tableResult =
-        mayHaveSuccessor || current.isTombstone()
-            ? null
-            : new History(objectKey, current.manifest()).findSurvivingPosition(last);
-    Position surviving = tableResult != null ? tableResult : current.findUnexplainedLoss(last);
-    if (surviving == null || surviving.equals(last)) {
+    Lineage lineage = current.getLineage();
+    boolean isMissing =
+        lineage.hasLost(last)
+            || (!mayHaveSuccessor
+                && current.isLive()
+                && !Objects.requireNonNullElse(lineage.findSurvivingPosition(last), last)
+                    .equals(last));
+    if (!isMissing) {
       onDone.run();
       return;
     }
     List<RunSource> runs = history.getLocalRuns().stream().filter(run -> run.length() > 0).toList();
     Runnable salvage = () -> Countdown.runAll(runs, 1, this::salvageRun, onDone);
-    Runnable report = () -> reportLostWrites(last, surviving, "its previous owner", salvage);
+    Runnable report =
+        () -> reportLostWrites(last, lineage.findForkPosition(last), "its previous owner", salvage);
     owned.waitForCommit(() -> owned.getLog().waitForBarrier(report));
   }
 
@@ -173,7 +176,7 @@ public final class LossReporter {
   }
 
   private static Position findMissingStart(Head head, Position end) {
-    Position surviving = Objects.requireNonNull(head.findUnexplainedLoss(end));
+    Position surviving = head.getLineage().findForkPosition(end);
     return new Position(end.epoch(), surviving.epoch() == end.epoch() ? surviving.sequence() : 0);
   }
 

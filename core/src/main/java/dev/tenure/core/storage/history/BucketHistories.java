@@ -67,7 +67,8 @@ public final class BucketHistories {
       if (position.epoch() > head().epoch() || position.sequence() > history.getLast().sequence()) {
         return mayHaveUnreadWrites(position.epoch());
       }
-      return position.sequence() > sequence && !head().claim().explainsAbsence(position);
+      return position.sequence() > sequence
+          && !head().getLineage().classifyPosition(position).isExplainedAbsence();
     }
 
     /** Whether committed writes of {@code epoch} may follow this history. */

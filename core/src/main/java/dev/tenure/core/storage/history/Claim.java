@@ -71,38 +71,6 @@ public record Claim(
             : AppliedWork.NONE);
   }
 
-  /**
-   * Judges a position that is older than both the epoch table and the retained history: only a
-   * deletion or a declared loss can have removed it.
-   */
-  public Position findSurvivingPosition(Position position) {
-    if (position.epoch() <= baseEpoch) {
-      return Position.START;
-    }
-    return losses.stream()
-        .filter(loss -> loss.covers(position))
-        .map(LossEntry::survivingPosition)
-        .findFirst()
-        .orElse(position);
-  }
-
-  /**
-   * Whether {@code position}, which is not in the history, can be a write that was lost without a
-   * declaration: by a takeover, or with a head that the bucket lost, whose epochs this history has
-   * no write of. An owner that releases its object loses nothing.
-   */
-  public boolean isUndeclaredLoss(Position position, Position survivingPosition) {
-    return (takeovers.count() > 0 || position.epoch() > survivingPosition.epoch())
-        && position.epoch() < epoch
-        && position.sequence() > survivingPosition.sequence()
-        && !explainsAbsence(position);
-  }
-
-  /** Whether a deletion or a declared loss has removed {@code position} from the history. */
-  public boolean explainsAbsence(Position position) {
-    return position.epoch() <= baseEpoch || losses.stream().anyMatch(loss -> loss.covers(position));
-  }
-
   /** Returns the last epoch that a declared loss has ended, or 0. */
   public long getLastLostEpoch() {
     return losses.isEmpty() ? 0 : losses.getLast().epoch();

@@ -73,20 +73,8 @@ public record Head(
     return claim.epoch();
   }
 
-  /**
-   * Returns where the history diverges from the committed write at {@code position}, or null if it
-   * has that write, is too long to tell, or a deletion or a declared loss explains the absence.
-   */
-  public @Nullable Position findUnexplainedLoss(Position position) {
-    Position surviving =
-        manifest.epochs().findSurvivingPosition(position, getLastPosition().sequence());
-    if (surviving == null && manifest.epochs().coversEpoch(position.epoch())) {
-      // The write with that sequence is older than the table, so it has another epoch.
-      surviving = Position.START;
-    }
-    return position.sequence() == 0 || position.equals(surviving) || claim.explainsAbsence(position)
-        ? null
-        : surviving;
+  public Lineage getLineage() {
+    return new Lineage(manifest, getLastPosition(), claim);
   }
 
   /**

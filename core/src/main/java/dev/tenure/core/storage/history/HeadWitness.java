@@ -140,7 +140,7 @@ public record HeadWitness(
   /** If this witness was read after {@code head}, the head may merely be stale. */
   public boolean isAheadOf(Head head) {
     return epoch > head.epoch()
-        || (epoch == head.epoch() && head.findUnexplainedLoss(lastPosition) != null)
+        || (epoch == head.epoch() && head.getLineage().hasLost(lastPosition))
         || (epoch == head.epoch() && minRevision > head.revision())
         || !head.erasureLimit().includes(erasureLimit)
         || isSkippedByClaim(head);
@@ -157,7 +157,7 @@ public record HeadWitness(
     return epoch == head.epoch()
         ? owner != null && head.owner() != null && !owner.equals(head.owner())
         : Math.max(firstRevision, minRevision) >= head.revision()
-            || head.findUnexplainedLoss(lastPosition) != null;
+            || head.getLineage().hasLost(lastPosition);
   }
 
   /** Whether the writes of a running epoch are all that this witness adds to {@code previous}. */

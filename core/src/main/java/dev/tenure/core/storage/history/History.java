@@ -22,15 +22,14 @@ public record History(
     return recentRuns.isEmpty() ? manifest.getLast() : recentRuns.getLast().last();
   }
 
-  /** Looks {@code position} up in the epoch table; null means that it is older than the table. */
+  /** {@code claim} is that of the head with this manifest. */
+  public Lineage getLineage(Claim claim) {
+    return new Lineage(manifest, getLast().position(), claim);
+  }
+
+  /** See {@link Lineage#findSurvivingPosition}. */
   public @Nullable Position findSurvivingPosition(Position position) {
-    Position last = getLast().position();
-    long checkpointedSequence = manifest.getLast().sequence();
-    long sequence = Math.min(position.sequence(), last.sequence());
-    if (sequence > checkpointedSequence && position.epoch() >= last.epoch()) {
-      return new Position(last.epoch(), sequence);
-    }
-    return manifest.epochs().findSurvivingPosition(position, checkpointedSequence);
+    return getLineage(Claim.NONE).findSurvivingPosition(position);
   }
 
   /** Whether the epoch table shows that {@code position} is in the history. */

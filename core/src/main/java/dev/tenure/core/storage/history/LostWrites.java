@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * The salvaged writes that an object's history lacks, and where each of their epochs left it.
@@ -130,27 +129,17 @@ public record LostWrites(
     }
   }
 
-  /** Only the start of the history and the loss entries still name writes before that start. */
   private static void findSurvivingPosition(
       HistoryReader reader,
       History history,
       Claim claim,
       Position end,
       Consumer<HistoryResult<Position>> callback) {
-    if (end.epoch() <= claim.baseEpoch()) {
+    Lineage lineage = history.getLineage(claim);
+    if (lineage.classifyPosition(end) == Lineage.Status.ERASED) {
       callback.accept(new Success<>(Position.START));
       return;
     }
-    Position lastExpired =
-        Stream.concat(
-                Stream.of(history.manifest().getStart().position())
-                    .filter(start -> start.epoch() == end.epoch()),
-                claim.losses().stream()
-                    .filter(
-                        loss -> loss.covers(end) || loss.survivingPosition().epoch() == end.epoch())
-                    .map(LossEntry::survivingPosition))
-            .max(Positions.WRITE_ORDER)
-            .orElse(Position.START);
     reader.findSurvivingPosition(
         history,
         end,
@@ -158,7 +147,7 @@ public record LostWrites(
             callback.accept(
                 result instanceof HistoryResult.Failure<Position> failure
                         && failure.cause() == HistoryResult.Cause.EXPIRED
-                    ? new Success<>(lastExpired)
+                    ? new Success<>(lineage.judgeExpiredSalvage(end))
                     : result));
   }
 }

@@ -235,7 +235,7 @@ public final class OwnerResolver {
 
   private static List<byte[]> selectMissingRecords(SpooledLog log, ObjectKey key, Head head) {
     return log.readRecordsAfter(key, Position.START).stream()
-        .filter(record -> head.findUnexplainedLoss(WriteRecord.peekPosition(record)) != null)
+        .filter(record -> head.getLineage().hasLost(WriteRecord.peekPosition(record)))
         .toList();
   }
 
@@ -322,7 +322,7 @@ public final class OwnerResolver {
     segments.checkSelected(key);
     return loggedRanges.getOrDefault(key, Map.of()).entrySet().stream()
         .filter(logged -> !isTailOf(head, logged.getKey(), logged.getValue().first()))
-        .filter(logged -> head.findUnexplainedLoss(logged.getValue().last()) != null)
+        .filter(logged -> head.getLineage().hasLost(logged.getValue().last()))
         .map(Map.Entry::getKey);
   }
 

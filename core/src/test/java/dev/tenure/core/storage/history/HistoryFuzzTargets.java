@@ -74,7 +74,7 @@ public final class HistoryFuzzTargets {
     var history = new History(KEY, head.manifest());
     history.findSurvivingPosition(new Position(1, 3));
     history.estimateRestoreBytes();
-    head.claim().findSurvivingPosition(head.getTailStart());
+    head.getLineage().judgeExpiredPosition(head.getTailStart());
     head.manifest().inline().visitRecords(_ -> true);
   }
 }
