@@ -222,7 +222,7 @@ final class ObjectRecovery {
   }
 
   /** An earlier run may have ended between its head and the report of the replaced writes. */
-  void storeMissingLossReport(boolean hasSalvage) {
+  void storeMissingLossReport(CreationBatch batch, boolean hasSalvage) {
     boolean mayHaveLostWrites =
         replacement == Replacement.WITH_LOSS || (replacement != Replacement.NONE && hasSalvage);
     if (!mayHaveLostWrites || earlierRunPosition.isEmpty()) {
@@ -231,8 +231,13 @@ final class ObjectRecovery {
     Position end = earlierRunPosition.get();
     if (target.listKeys(LossReport.PREFIX + key).stream()
         .flatMap(each -> target.readKey(each, body -> LossReport.decode(each, body)).stream())
+        .filter(stored -> stored.timeMillis() >= batch.getStartMillis())
         .noneMatch(stored -> stored.survivingPosition().equals(end))) {
-      var report = new LossReport(key.toString(), Position.START, end, target.getStoreMillis());
+      // The epoch of the replaced writes is unknown by now, and no other replacement has this
+      // bound.
+      var lost = new Position(((Installed) requireNonNull(occupant)).epoch() - 1, 0);
+      long nowMillis = target.getStore().getScheduler().getWallMillis();
+      var report = new LossReport(key.toString(), lost, end, nowMillis);
       target.runOperation(onStored -> report.store(target.getBucketClient(), onStored));
     }
   }

@@ -106,7 +106,7 @@ final class RecoveryBatch {
               created.add(object);
             }
           });
-      recoverSalvage(created);
+      recoverSalvage(run.batch(), created);
     }
     // After a name that is in no generation, a further run resumes, unless it is meant to replace.
     long acceptedErrorCount = replacement == Replacement.NONE ? 0 : earlierErrorCount;
@@ -156,14 +156,14 @@ final class RecoveryBatch {
         .toList();
   }
 
-  private void recoverSalvage(Set<RecoveredObject> created) {
+  private void recoverSalvage(CreationBatch batch, Set<RecoveredObject> created) {
     var salvage = new SalvageStore(target.getStore());
     Predicate<ObjectKey> hasSalvage = target.await(salvage::listObjectKeys)::contains;
     recoveries.forEach(
         (object, recovery) -> {
           scan.runChecked(
               object.object(),
-              () -> recovery.storeMissingLossReport(hasSalvage.test(recovery.getKey())));
+              () -> recovery.storeMissingLossReport(batch, hasSalvage.test(recovery.getKey())));
           if (created.contains(object) && hasSalvage.test(recovery.getKey())) {
             scan.runChecked(object.object(), () -> recovery.eraseObsoleteSalvage(salvage));
           }

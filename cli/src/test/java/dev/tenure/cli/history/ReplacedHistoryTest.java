@@ -306,13 +306,15 @@ class ReplacedHistoryTest extends MessageFixtureTest {
     assertThat(run("losses").output()).containsOnlyOnce("missing after 1.1 in board/large");
   }
 
-  @Test
-  @ExpectedFailure(message = "the reports of both losses")
-  void storesTheLossReportOfASecondResumedReplacement() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void storesTheLossReportOfASecondResumedReplacement(boolean hasNewBackup) {
     resumeReplacementWithoutReport();
     assertThat(listKeys(LossReport.PREFIX)).hasSize(1);
-    appendValue("backed up");
-    checkSuccess(runBackup());
+    if (hasNewBackup) {
+      appendValue("backed up");
+      checkSuccess(runBackup());
+    }
 
     resumeReplacementWithoutReport();
 

@@ -20,7 +20,7 @@ import java.util.regex.Pattern;
  *
  * @param objectKey the object's hash, so that a report reveals nothing about a deleted object
  * @param position the position that a client presented. A loss that a node found has sequence 0,
- *     and the epoch of the lost writes, or 0 if that is unknown.
+ *     and the epoch of the lost writes, or an upper bound, or 0 if that is unknown.
  */
 public record LossReport(
     String objectKey, Position position, Position survivingPosition, long timeMillis) {

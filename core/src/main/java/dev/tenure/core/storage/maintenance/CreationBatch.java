@@ -90,6 +90,11 @@ public final class CreationBatch {
     new BatchStore(installer.store()).readBatch(id, chain(callback, onRecord));
   }
 
+  /** Returns when the first run of this batch started. */
+  public long getStartMillis() {
+    return record.startMillis();
+  }
+
   public HeadInstaller getInstaller() {
     return installer;
   }
