@@ -77,6 +77,7 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 - [Admitting an activation once](decisions/admitting-activations.md)
 - [Each running object has an image](decisions/images-of-running-objects.md)
 - [Starting under load](decisions/starting-under-load.md)
+- [Compilation in a cold start](decisions/cold-start-compilation.md)
 - [Judging the bucket by progress](decisions/health-by-progress.md)
 - [Recovery at full size](decisions/recovery-at-full-size.md)
 - [Failover stalls on real processes](decisions/failover.md)
@@ -190,6 +191,7 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 - [What grew with the fleet](decisions/fleet-growth.md)
 - [The peak on nine machines](decisions/nine-machines.md)
 - [The peak on sixty machines](decisions/sixty-machines.md)
+- [Where the time goes in everyday faults at full size](decisions/everyday-faults-at-full-size.md)
 
 ## Testing
 
