@@ -20,7 +20,6 @@ import dev.tenure.core.cluster.recovery.DuplicateDiskGuard;
 import dev.tenure.core.cluster.recovery.RecoveryBuffers;
 import dev.tenure.core.cluster.recovery.RecoveryContext;
 import dev.tenure.core.cluster.recovery.RecoveryCoordinator;
-import dev.tenure.core.cluster.recovery.RevokedLogSearch;
 import dev.tenure.core.cluster.recovery.SegmentSweeper;
 import dev.tenure.core.cluster.recovery.StartupWindow;
 import dev.tenure.core.cluster.startup.FormatGate;
@@ -83,7 +82,6 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
   private final LeaseDirectory leases;
   private final Membership membership;
   private final FailureDetector detector;
-  private final RevokedLogSearch revokedLogs;
   private final ShardSet shards;
   private final LoadBalancer balancer;
 
@@ -113,7 +111,6 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
     this.detector = new FailureDetector(context, network);
     this.membership = new Membership(context, leases, this::handleMembersChanged);
     this.balancer = new LoadBalancer(context, membership, placement, schemaVersions);
-    this.revokedLogs = new RevokedLogSearch(context.scheduler(), membership, leases, this);
     leases.addStateListener(this::handleLeaseState);
   }
 
@@ -294,7 +291,7 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
 
   @Override
   public void searchRevokedLogs(ObjectKey objectKey, Consumer<LogEvidence> callback) {
-    revokedLogs.searchLogs(objectKey, callback);
+    getRoles().recovery().searchRevokedLogs(objectKey, callback);
   }
 
   @Override

@@ -15,8 +15,10 @@ public interface ClusterServices {
   /** What logs say about an object. A later constant overrides an earlier one. */
   enum LogEvidence {
     NO_RECORD,
-    /** A log cannot be read yet, as while its recovery waits for a disk. */
-    UNKNOWN,
+    /** A log waits for disks, or for the repair of a segment. */
+    UNREADABLE,
+    /** A log has turned out to be that of an active member, which must be asked itself. */
+    ACTIVE,
     HAS_RECORD
   }
 
@@ -41,7 +43,7 @@ public interface ClusterServices {
    */
   void findUploadedEndIfExpired(IncarnationId incarnation, Consumer<Optional<LogPoint>> callback);
 
-  /** Looks for {@code objectKey} in the logs that are revoked and not drained, for up to 3 s. */
+  /** Looks for {@code objectKey} in the undrained logs of former members. It has no timeout. */
   void searchRevokedLogs(ObjectKey objectKey, Consumer<LogEvidence> callback);
 
   /** Reports that {@code member} does not answer, so that its lease is watched for expiry (R5). */

@@ -3,6 +3,7 @@ package dev.tenure.simulation.actor;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.model.ObjectKey;
@@ -82,10 +83,13 @@ abstract class DamageFixture {
 
   /** Starts an activation that placement does not pass on. */
   void activateOn(SimulatedNode node) {
+    activateOn(node, FIRST);
+  }
+
+  void activateOn(SimulatedNode node, ObjectId id) {
     var hints = new Hints(2, List.of(), true);
-    node.getLoop(FIRST)
-        .runTask(
-            () -> node.getCore().getShard(FIRST).getObjectHost().locate(FIRST, hints, _ -> {}));
+    node.getLoop(id)
+        .runTask(() -> node.getCore().getShard(id).getObjectHost().locate(id, hints, _ -> {}));
   }
 
   void waitForWitness() {

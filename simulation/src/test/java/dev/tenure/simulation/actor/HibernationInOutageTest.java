@@ -5,14 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
+import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.memory.Reservation;
+import dev.tenure.core.model.Address;
+import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.claim.ActivationConfig;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
+import dev.tenure.core.peer.Service;
+import dev.tenure.core.port.PeerNetwork.Lane;
 import dev.tenure.simulation.actor.ObjectFleet.Answer;
 import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ServerFrame;
 import java.time.Duration;
@@ -133,8 +139,10 @@ class HibernationInOutageTest {
     assertThat(objects.post(FIRST, "require refused").body()).contains("missing_key");
   }
 
-  @Test
-  void evictsAnObjectThatIsWrittenDuringEachWriteOfItsImage() {
+  /** The erasure of an earlier object with its name can reach the node at any time. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void evictsAnObjectThatIsWrittenDuringEachWriteOfItsImage(boolean isImageRemoved) {
     IntStream.range(0, 10).forEach(index -> objects.post(FIRST, "fill k" + index + " 4000000"));
     objects.post(FIRST, LARGE_WRITE);
     SimulatedNode owner = objects.findOwner(FIRST);
@@ -147,12 +155,30 @@ class HibernationInOutageTest {
 
     for (int count = 0; count < 10 && objects.getEventCount("object_hibernated") == 0; count++) {
       socket.send("put a 1");
-      objects.runFor(Duration.ofMillis(1500));
+      objects
+          .world
+          .getQueue()
+          .runUntil(
+              () -> objects.getEventCount("object_hibernated") > 0,
+              Duration.ofMillis(1500).toNanos());
     }
+    if (isImageRemoved) {
+      sendImageRemoval(owner);
+    }
+    objects.runFor(Duration.ofMillis(1500));
 
     assertThat(objects.getEventCount("object_hibernated")).isOne();
     states.release();
     assertWriteIsConfirmedInOutage(FIRST);
+  }
+
+  private static void sendImageRemoval(SimulatedNode node) {
+    NodeContext shard = node.getCore().getShard(FIRST).getContext();
+    var message = new ByteWriter();
+    ObjectKey.of(FIRST).write(message);
+    Address target = Address.ofObject(shard.cluster().getLocalPeer(), FIRST);
+    node.getLoop(FIRST)
+        .runTask(() -> shard.messenger().send(target, Lane.BULK, Service.IMAGE_REMOVAL, message));
   }
 
   /** The node is filled faster than its disk stores the images of the evicted objects. */

@@ -3,6 +3,7 @@ package dev.tenure.core.cluster.recovery;
 import dev.tenure.api.Position;
 import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.cluster.ClusterContext;
+import dev.tenure.core.cluster.ClusterServices.LogEvidence;
 import dev.tenure.core.cluster.LogConsumer;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.lease.LeaseDirectory.Observation;
@@ -44,6 +45,7 @@ public final class RecoveryCoordinator {
   private final CopyIndexer indexer;
   private final TailService tails;
   private final HeirService heirs;
+  private final RevokedLogSearch search;
   private final Map<IncarnationId, TrackedLog> logs = new LinkedHashMap<>();
   private @Nullable IncarnationId localIncarnation;
   private boolean leaving;
@@ -63,6 +65,7 @@ public final class RecoveryCoordinator {
             consumer,
             isAvailable,
             log -> track(log).keepTracking(cluster.config().getRevocationNanos()));
+    this.search = new RevokedLogSearch(context, this);
     new SealService(context).register();
     cluster
         .messenger()
@@ -158,6 +161,16 @@ public final class RecoveryCoordinator {
     // A log that is loaded here is freed when its lease is seen DRAINED, which tracking polls for.
     track(incarnation);
     tails.fetchTail(incarnation, key, after, maxBytes, callback);
+  }
+
+  public void searchRevokedLogs(ObjectKey key, Consumer<LogEvidence> callback) {
+    search.searchLogs(key, callback);
+  }
+
+  /** Whether the log is known to lack a quorum of disks, or to have a damaged segment. */
+  boolean isUnreadable(IncarnationId incarnation) {
+    TrackedLog log = logs.get(incarnation);
+    return tails.isDamaged(incarnation) || (log != null && log.waitsForRepair());
   }
 
   public void reportUnreachable(Member member) {

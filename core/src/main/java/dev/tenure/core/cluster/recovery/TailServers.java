@@ -42,6 +42,9 @@ final class TailServers {
   /** Of the servers that are known to have no index. */
   private final Map<Peer, Coverage> coverageByServer = new HashMap<>();
 
+  /** By the last reply. */
+  private boolean hasReportedDamage;
+
   TailServers(RecoveryContext context) {
     this.context = context;
   }
@@ -78,7 +81,12 @@ final class TailServers {
         (earlier, _) -> new Failures(earlier.firstNanos(), nowNanos));
   }
 
-  void recordReply(Peer server) {
+  boolean hasReportedDamage() {
+    return hasReportedDamage;
+  }
+
+  void recordReply(Peer server, boolean reportsDamage) {
+    hasReportedDamage = reportsDamage;
     failuresByServer.remove(server);
   }
 

@@ -16,6 +16,7 @@ import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.PeerNetwork.Lane;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
+import dev.tenure.wire.PeerProtocol;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +50,9 @@ final class TailService {
     /** The tail exceeds the server's memory, so the client reads it from segments itself. */
     OVERSIZED,
     /** An operator has declared a loss in the log, which the client takes for complete (R10). */
-    STALE_LEASE
+    STALE_LEASE,
+    /** Like {@link #LOADING}, while the load waits for a damaged segment. From protocol 5 on. */
+    DAMAGED
   }
 
   private final RecoveryContext context;
@@ -69,9 +72,7 @@ final class TailService {
     this.scanner = new TailScanner(context, scanCache);
     this.context = context;
     this.cluster = context.cluster();
-    cluster
-        .messenger()
-        .registerCall(Service.READ_TAIL, (_, request, reply) -> serve(request, reply));
+    cluster.messenger().registerCall(Service.READ_TAIL, this::serve);
   }
 
   void fetchTail(
@@ -187,6 +188,13 @@ final class TailService {
     }
   }
 
+  /** Whether the last read of the log's segments has failed, on this node or on its server. */
+  boolean isDamaged(IncarnationId incarnation) {
+    TailServers servers = serversByLog.get(incarnation);
+    return context.damagedLogs().isDamaged(incarnation)
+        || (servers != null && servers.hasReportedDamage());
+  }
+
   private boolean isDrained(Lease lease) {
     LeaseDirectory.Observation known = context.leases().find(lease.incarnation());
     return (known == null ? lease : known.getLease()).state() == Lease.State.DRAINED;
@@ -238,7 +246,7 @@ final class TailService {
         .readUnlessClosed(incarnation, lease -> indexer.awaitFiles(() -> onLease.accept(lease)));
   }
 
-  private void serve(ByteReader message, Consumer<ByteWriter> reply) {
+  private void serve(Peer sender, ByteReader message, Consumer<ByteWriter> reply) {
     PageRequest request = PageRequest.read(message);
     boolean mayLoad = message.readBoolean();
     boolean expectsCompleteLog = message.readBoolean();
@@ -246,7 +254,7 @@ final class TailService {
     Cancellable loadingReply =
         cluster
             .scheduler()
-            .schedule(LOADING_REPLY_NANOS, () -> reply.accept(encodeKind(PageKind.LOADING)));
+            .schedule(LOADING_REPLY_NANOS, () -> reply.accept(encodeDelay(sender, request)));
     Consumer<Runnable> replyIfInTime =
         action -> {
           if (cluster.getNowNanos() - deadlineNanos < 0) {
@@ -288,6 +296,14 @@ final class TailService {
                             .writeBoolean(coverage == Coverage.JOURNAL)));
           }
         });
+  }
+
+  private ByteWriter encodeDelay(Peer client, PageRequest request) {
+    return encodeKind(
+        context.damagedLogs().isDamaged(request.incarnation())
+                && cluster.messenger().sharesProtocol(client, PeerProtocol.V5)
+            ? PageKind.DAMAGED
+            : PageKind.LOADING);
   }
 
   private static boolean isComplete(Lease closed) {
@@ -392,10 +408,11 @@ final class TailService {
     }
 
     private void handlePage(Peer server, ByteReader page) {
-      getServers().recordReply(server);
-      switch (page.readEnum(PageKind.values())) {
+      PageKind kind = page.readEnum(PageKind.values());
+      getServers().recordReply(server, kind == PageKind.DAMAGED);
+      switch (kind) {
         case RECORDS -> callback.accept(TailPage.read(page));
-        case LOADING -> requestPage();
+        case LOADING, DAMAGED -> requestPage();
         case INCOMPLETE -> {
           cluster.events().recordEvent("tail_server_incomplete");
           boolean hasJournal = page.readBoolean();

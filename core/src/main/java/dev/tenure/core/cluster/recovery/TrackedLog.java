@@ -96,6 +96,23 @@ final class TrackedLog {
     return recovery;
   }
 
+  /** Whether the log's recovery cannot end until a disk or a segment returns. */
+  boolean waitsForRepair() {
+    Observation known = context.leases().find(incarnation);
+    if (known == null
+        || known.getLease().state() != Lease.State.REVOKED
+        || election.isRecoveryReported()) {
+      return false;
+    } else if (recovery != null) {
+      return recovery.getStatus().waitsForRepair();
+    }
+    // In a large fleet, this node's turn to try may be a minute away.
+    return known.getLease().ensemble().stream()
+            .filter(copy -> !context.membership().hasActiveMember(copy.peer().diskId()))
+            .count()
+        > 1;
+  }
+
   void addWaiter(Lease revoked, Consumer<Cluster.Resolution> waiter) {
     if (waiters.isEmpty() && !hasCopy()) {
       tails.connectToServers(revoked);

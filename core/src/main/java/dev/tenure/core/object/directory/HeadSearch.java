@@ -39,6 +39,9 @@ public record HeadSearch(
     Consumer<Result> callback) {
   private static final long TRANSFER_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** A drain may have raised the witness and ended during a longer wait for the logs. */
+  private static final long STALE_READ_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   public sealed interface Result {}
 
   public record HeadFound(Intact status) implements Result {}
@@ -102,20 +105,25 @@ public record HeadSearch(
   /** The drain of a log with a record that no head has makes the object count as damaged. */
   private void acceptHead(Intact status, boolean isStale) {
     Runnable accept = () -> callback.accept(new HeadFound(status));
-    Runnable acceptIfCurrent = isStale ? () -> runIfUnchanged(status, accept) : accept;
+    Runnable acceptIfCurrent = () -> runIfUnchanged(status, accept);
     if (status.stored().etag() != null) {
-      acceptIfCurrent.run();
+      (isStale ? acceptIfCurrent : accept).run();
       return;
     }
+    long startNanos = getHost().scheduler().getMonotonicNanos();
     searchRevokedLogs(
         evidence -> {
-          if (evidence == LogEvidence.HAS_RECORD) {
-            String message =
-                "the bucket lacks the head of %s, and the log of a failed node has its writes"
-                    .formatted(id);
-            callback.accept(new Refused(HostError.of(ErrorCode.UNAVAILABLE, message)));
-          } else {
-            acceptIfCurrent.run();
+          long waitedNanos = getHost().scheduler().getMonotonicNanos() - startNanos;
+          switch (evidence) {
+            case NO_RECORD, UNREADABLE ->
+                (isStale || waitedNanos >= STALE_READ_NANOS ? acceptIfCurrent : accept).run();
+            case ACTIVE -> start(() -> {});
+            case HAS_RECORD -> {
+              String message =
+                  "the bucket lacks the head of %s, and the log of a failed node has its writes"
+                      .formatted(id);
+              callback.accept(new Refused(HostError.of(ErrorCode.UNAVAILABLE, message)));
+            }
           }
         });
   }

@@ -302,12 +302,16 @@ public final class ImageCache implements HeadContext.Images {
   /**
    * Stores {@code state}, whose writes are all committed and whose memory the caller still counts.
    * {@code onFinished} may call {@link #tryPinImage}, and may run in the call.
+   *
+   * @param isOnlyCopy whether the object has dropped the state, so that the image counts as pinned
    */
-  void prepareImage(History history, StateSnapshot state, Runnable onFinished) {
+  void prepareImage(History history, StateSnapshot state, boolean isOnlyCopy, Runnable onFinished) {
     if (hasImage(history.objectKey(), state.getPosition())) {
       onFinished.run();
     } else {
-      new ImageWrite(evictionQueue, history.objectKey(), state, onFinished).start(history, state);
+      var write = new ImageWrite(evictionQueue, history.objectKey(), state, onFinished);
+      write.isOnlyCopy = isOnlyCopy;
+      write.start(history, state);
     }
   }
 
@@ -407,12 +411,19 @@ public final class ImageCache implements HeadContext.Images {
    */
   @Override
   public void removeImage(ObjectKey objectKey) {
-    pins.computeIfPresent(objectKey, (_, pin) -> new Pin(pin.image, pin.stateHeapBytes, true));
     markChanged(objectKey);
-    ImageWrite write = writes.remove(objectKey);
-    if (write != null) {
+    ImageWrite write = writes.get(objectKey);
+    if (write != null && write.isOnlyCopy) {
+      write.isRemoved = true;
+    } else if (write != null) {
+      writes.remove(objectKey);
       deleteFiles(write.image);
     }
+    removeStoredImage(objectKey);
+  }
+
+  private void removeStoredImage(ObjectKey objectKey) {
+    pins.computeIfPresent(objectKey, (_, pin) -> new Pin(pin.image, pin.stateHeapBytes, true));
     discardImage(images.remove(objectKey));
   }
 
@@ -554,6 +565,10 @@ public final class ImageCache implements HeadContext.Images {
         new Reservation(node.memory().getBudget(), MemoryPurpose.IMAGE);
     private final long stateBytes;
     private final Runnable onFinished;
+    private boolean isOnlyCopy;
+
+    /** Whether the image is removed once it is stored, and possibly pinned. */
+    private boolean isRemoved;
 
     /** It retains the state. Null before the first part, and after {@link #cancel}. */
     private @Nullable SnapshotEncoder encoder;
@@ -655,6 +670,9 @@ public final class ImageCache implements HeadContext.Images {
         deleteFiles(image);
       }
       onFinished.run();
+      if (isRemoved) {
+        removeStoredImage(image.id.key());
+      }
       evictExcess();
       onEnded.run();
     }

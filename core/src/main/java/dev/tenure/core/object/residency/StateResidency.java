@@ -251,6 +251,7 @@ public final class StateResidency {
     images.prepareImage(
         owner.getHistory(),
         last,
+        !hadState,
         () -> {
           imageWrite = null;
           // An eviction may have dropped the state meanwhile.
