@@ -86,6 +86,18 @@ final class ExtentValue extends StoredValue {
     return new ExtentValue(extents, newTail, length, lineage);
   }
 
+  /**
+   * Changes a result of {@link #overwrite} that no other version or reader has seen. Returns false
+   * unless the range is within the value, and the value has one extent, which that call has copied.
+   */
+  boolean tryOverwriteInPlace(long offset, byte[] source) {
+    boolean isPossible = fullExtents.length == 0 && offset >= 0 && offset <= length - source.length;
+    if (isPossible) {
+      System.arraycopy(source, 0, tail, (int) offset, source.length);
+    }
+    return isPossible;
+  }
+
   @Override
   int getLength() {
     return length;

@@ -33,6 +33,11 @@ public final class ObjectState extends StateView {
   private Header header;
   private boolean isInTransaction;
 
+  /** The latest operation of the current write if it has copied a value, which nothing else shares. */
+  private @Nullable Overwritten lastOverwritten;
+
+  private record Overwritten(String key, ExtentValue value) {}
+
   public ObjectState() {
     this(new Tree(), new Tree(), Header.EMPTY);
   }
@@ -88,6 +93,7 @@ public final class ObjectState extends StateView {
   /** Ends the open transaction: with the header that it commits, or with null to roll it back. */
   void endTransaction(@Nullable Header committed) {
     isInTransaction = false;
+    lastOverwritten = null;
     values.endUndoLog(committed == null);
     hostTables.endUndoLog(committed == null);
     if (committed != null) {
@@ -97,12 +103,14 @@ public final class ObjectState extends StateView {
 
   void execute(Operation operation, String principal, Header next) {
     Position position = next.position();
+    Overwritten previous = lastOverwritten;
+    lastOverwritten = null;
     switch (operation) {
       case Put put -> values.put(Keys.encode(put.key()), put.value(), position);
       case ClientMessage message ->
           deduplication.addMessage(principal, message, position, next.clockMillis());
       case Append append -> appendValue(Keys.encode(append.key()), append.suffix(), position);
-      case Operation.Overwrite overwrite -> overwriteValue(overwrite, position);
+      case Operation.Overwrite overwrite -> overwriteValue(overwrite, position, previous);
       case Delete(String key) -> values.remove(Keys.encode(key));
       case DeleteRange(String startKey, String endKey) ->
           values.removeRange(Keys.encode(startKey), endKey == null ? null : Keys.encode(endKey));
@@ -142,7 +150,14 @@ public final class ObjectState extends StateView {
     values.put(key, value, position);
   }
 
-  private void overwriteValue(Operation.Overwrite overwrite, Position position) {
+  /** A write changes several ranges of a database page in a row, and copies it only once. */
+  private void overwriteValue(Operation.Overwrite overwrite, Position position, @Nullable Overwritten previous) {
+    if (previous != null
+        && previous.key().equals(overwrite.key())
+        && previous.value().tryOverwriteInPlace(overwrite.offset(), overwrite.bytes())) {
+      lastOverwritten = previous;
+      return;
+    }
     byte[] key = Keys.encode(overwrite.key());
     Object current = values.get(key);
     int valueLength = current == null ? -1 : StoredValue.getLength(current);
@@ -153,10 +168,9 @@ public final class ObjectState extends StateView {
           "an overwrite must lie within an existing value: offset=%d, byteCount=%d, valueLength=%d"
               .formatted(overwrite.offset(), overwrite.bytes().length, valueLength));
     }
-    values.put(
-        key,
-        ExtentValue.from(current).overwrite((int) overwrite.offset(), overwrite.bytes()),
-        position);
+    ExtentValue changed = ExtentValue.from(current).overwrite((int) overwrite.offset(), overwrite.bytes());
+    values.put(key, changed, position);
+    lastOverwritten = overwrite.bytes().length == 0 ? null : new Overwritten(overwrite.key(), changed);
   }
 
   private void setAlarm(SetAlarm alarm, Position position) {
@@ -207,6 +221,7 @@ public final class ObjectState extends StateView {
 
   private void advanceTo(Header next) {
     header = next;
+    lastOverwritten = null;
     deduplication.expireEntries(next.clockMillis(), next.position());
   }
 

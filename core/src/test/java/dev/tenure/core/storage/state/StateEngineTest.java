@@ -129,6 +129,33 @@ class StateEngineTest {
     assertThat(state.getValue(createKey(0))).hasSize(200).endsWith(0, 1, 0);
   }
 
+  @Test
+  void keepsEarlierVersionsThroughConsecutiveOverwritesOfOneValue() {
+    ObjectState state = createState(1);
+    String key = createKey(0);
+    write(state, new Overwrite(key, 0, new byte[] {1}));
+    StateSnapshot earlier = state.snapshot();
+
+    for (boolean commits : List.of(false, true)) {
+      Transaction transaction = beginTransaction(state);
+      assertThat(state.getValue(key)).startsWith(1, 0, 0, 0);
+      transaction.apply(new Overwrite(key, 0, new byte[0]));
+      transaction.apply(new Overwrite(key, 1, new byte[] {2}));
+      transaction.apply(new Overwrite(key, 3, new byte[] {3}));
+      assertThatThrownBy(() -> transaction.apply(new Overwrite(key, 200, new byte[1])))
+          .hasMessageContaining("within an existing value");
+      transaction.apply(new Overwrite(key, 4, new byte[] {4}));
+      if (commits) {
+        transaction.commit();
+      } else {
+        transaction.rollBack();
+      }
+    }
+
+    assertThat(state.getValue(key)).startsWith(1, 2, 0, 3, 4);
+    assertThat(earlier.getValue(key)).startsWith(1, 0, 0, 0, 0);
+  }
+
   private static ObjectState createState(int keyCount) {
     var state = new ObjectState();
     for (int number = 0; number < keyCount; number++) {
