@@ -22,6 +22,11 @@ public interface Scheduler {
     return getWallMillis();
   }
 
+  /** Returns the recent busy share, from 0 to 1, of the CPUs that the node can use. */
+  default double getCpuUtilization() {
+    return 0;
+  }
+
   Cancellable schedule(long delayNanos, Runnable task);
 
   /** Queues {@code task} for this loop. Any thread may call it, and tasks run in order. */

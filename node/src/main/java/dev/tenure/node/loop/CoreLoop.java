@@ -371,6 +371,11 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
     iterations.setCpuUtilization(utilization);
   }
 
+  @Override
+  public double getCpuUtilization() {
+    return iterations.getCpuUtilization();
+  }
+
   /** Any thread may call it. */
   public void setPhaseListener(PhaseTimer.Listener listener) {
     phaseTimer.setListener(listener);

@@ -53,6 +53,10 @@ abstract class PooledLoop {
     cpuUtilization = utilization;
   }
 
+  final double getCpuUtilization() {
+    return cpuUtilization;
+  }
+
   private int getPoolThreadCount() {
     LoopWorker current = worker;
     return current == null ? 0 : current.getPoolThreadCount();

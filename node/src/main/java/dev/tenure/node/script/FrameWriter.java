@@ -15,8 +15,8 @@ import tools.jackson.databind.json.JsonMapper;
  * <p>Thread: one.
  */
 final class FrameWriter {
-  private final ByteArrayOutputStream text = new ByteArrayOutputStream(4096);
-  private final ByteWriter blob = new ByteWriter(4096);
+  private final ByteArrayOutputStream text = new ByteArrayOutputStream(1024);
+  private final ByteWriter blob = new ByteWriter(256);
   private final JsonGenerator json = JsonMapper.shared().createGenerator(text).writeStartArray();
 
   /** Starts a message, which the caller ends with {@link JsonGenerator#writeEndObject}. */

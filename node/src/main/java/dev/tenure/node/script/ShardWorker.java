@@ -89,6 +89,7 @@ final class ShardWorker implements WorkerSupervisor.Worker {
   private final EventRecorder events;
   private final Invoker invoker;
   private final Observer observer;
+  private final FlushPacer flushPacer;
   private final CompletableFuture<Boolean> firstStart = new CompletableFuture<>();
 
   /** In the order of their last use. */
@@ -127,6 +128,7 @@ final class ShardWorker implements WorkerSupervisor.Worker {
     this.events = events;
     this.invoker = invoker;
     this.observer = observer;
+    flushPacer = new FlushPacer(scheduler, this::flush);
   }
 
   /** Completes when the application has loaded, or fails with the cause. Thread: any. */
@@ -390,20 +392,21 @@ final class ShardWorker implements WorkerSupervisor.Worker {
   }
 
   private void send(String type, String idName, long id, Consumer<FrameWriter> properties) {
-    send(
-        frame -> {
-          frame.startMessage(type).writeNumberProperty(idName, id);
-          properties.accept(frame);
-          frame.getJson().writeEndObject();
-          return true;
-        });
+    send(createOutput(type, idName, id, properties));
+  }
+
+  private static WorkerProcess.Output createOutput(String type, String idName, long id, Consumer<FrameWriter> properties) {
+    return frame -> {
+      frame.startMessage(type).writeNumberProperty(idName, id);
+      properties.accept(frame);
+      frame.getJson().writeEndObject();
+      return true;
+    };
   }
 
   private void send(WorkerProcess.Output output) {
-    if (batch.isEmpty()) {
-      scheduler.defer(this::flush);
-    }
     batch.add(output);
+    flushPacer.requestFlush(false);
   }
 
   private void flush() {
@@ -585,15 +588,17 @@ final class ShardWorker implements WorkerSupervisor.Worker {
 
     @Override
     public void sendEvent(long eventId, ScriptEvent event) {
-      if (instances.containsKey(generation)) {
-        countUnstarted(1);
+      if (!instances.containsKey(generation)) {
+        return;
       }
-      sendIfActive(
-          "event",
-          frame -> {
-            frame.getJson().writeNumberProperty("id", eventId);
-            EventEncoder.writeEvent(frame, event);
-          });
+      countUnstarted(1);
+      batch.add(
+          createOutput("event", "g", generation,
+              frame -> {
+                frame.getJson().writeNumberProperty("id", eventId);
+                EventEncoder.writeEvent(frame, event);
+              }));
+      flushPacer.requestFlush(event instanceof ScriptEvent.Plain || event instanceof ScriptEvent.Send);
     }
 
     @Override
