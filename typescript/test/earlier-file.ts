@@ -15,7 +15,7 @@ export function createEarlierFile(sql: string): NodeCopy {
     file.writePage(index, bytes.subarray(index * PAGE_BYTES, (index + 1) * PAGE_BYTES));
   }
   // Undo the mark of a checked file.
-  copy.applyOperations([['overwrite', '\0sql/00000000', 68, Uint8Array.of(0xff)]]);
+  copy.overwriteValue('\0sql/00000000', 68, Uint8Array.of(0xff));
   return copy;
 }
 
@@ -23,5 +23,5 @@ export function damageIndex(copy: NodeCopy): void {
   const [key = '', page = new Uint8Array()] =
     copy.listEntries().find(([, bytes]) => bytes[0] === 0x0a) ?? [];
   // An index page loses its last entry, which no query notices.
-  copy.applyOperations([['overwrite', key, 4, Uint8Array.of((page[4] ?? 0) - 1)]]);
+  copy.overwriteValue(key, 4, Uint8Array.of((page[4] ?? 0) - 1));
 }

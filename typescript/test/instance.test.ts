@@ -196,7 +196,7 @@ test('checks large databases of an earlier release between the tasks of others, 
   const initialFiles = encodeFiles();
   const smallCopy = createEarlierFile('CREATE TABLE t (a)');
   // Restore the mark of a checked file.
-  smallCopy.applyOperations([['overwrite', '\0sql/00000000', 68, Uint8Array.of(0)]]);
+  smallCopy.overwriteValue('\0sql/00000000', 68, Uint8Array.of(0));
 
   const reads = copies.map(readDatabase);
   await reads[0];

@@ -1,4 +1,5 @@
 import type { Socket } from 'node:net';
+import { allocateBuffer } from './conversions.js';
 import { MAX_FRAME_BYTES } from './limits.js';
 import type { Bytes, Commit, HostMessage, WithBody, WorkerMessage } from './protocol.js';
 import { runAfterTasks } from './task-scheduler.js';
@@ -61,32 +62,45 @@ export class Channel {
     this.#sendJson(JSON.stringify(message));
   }
 
-  /** Returns the commit's size. Throws, and sends nothing, if it does not fit in a frame. */
+  /**
+   * Takes ownership of `commit`, and returns about its size. Throws, and sends nothing, if it does
+   * not fit in a frame.
+   */
   sendCommit(commit: Commit): number {
     const { g, sequence, event, principal, ops, results, wantsRelease, isBusy } = commit;
     const [partCount, blobBytes] = [this.#blobParts.length, this.#blobBytes];
+    for (const fields of ops as unknown[][]) {
+      for (let index = 1; index < fields.length; index++) {
+        const field = fields[index];
+        if (field instanceof Uint8Array) {
+          fields[index] = this.#addBytes(field);
+        }
+      }
+    }
     const json = JSON.stringify({
       t: 'commit',
       g,
-      sequence,
+      sequence: wantsRelease ? sequence : undefined,
       event,
       principal,
       autoResponseMillis: commit.autoResponseMillis,
       failureCount: commit.failureCount,
       hasLongTasks: commit.hasLongTasks,
-      ops: ops.map((operation) =>
-        operation.map((field) => (field instanceof Uint8Array ? this.#addBytes(field) : field)),
-      ),
-      results: results.map(({ event, response, reply, failure }) => ({
-        event,
-        response: response && this.moveBody(response),
-        reply: reply && this.#addBytes(reply),
-        failure,
-      })),
+      ops,
+      results:
+        results.length === 0
+          ? undefined
+          : results.map(({ event, response, reply, failure }) => ({
+              event,
+              response: response && this.moveBody(response),
+              reply: reply && this.#addBytes(reply),
+              failure,
+            })),
       wantsRelease: wantsRelease || undefined,
       isBusy: isBusy || undefined,
     });
-    const commitBytes = Buffer.byteLength(json) + this.#blobBytes - blobBytes;
+    const jsonBytes = json.length < FLUSH_BYTES ? json.length : Buffer.byteLength(json);
+    const commitBytes = jsonBytes + this.#blobBytes - blobBytes;
     const maxCommitBytes = MAX_FRAME_BYTES - 4 * FLUSH_BYTES;
     if (commitBytes > maxCommitBytes) {
       this.#blobParts.length = partCount;
@@ -126,17 +140,23 @@ export class Channel {
     if (this.#messages.length === 0) {
       return;
     }
-    const json = Buffer.from(`[${this.#messages.join(',')}]`);
-    const header = Buffer.allocUnsafe(2 * LENGTH_BYTES);
-    header.writeUInt32BE(LENGTH_BYTES + json.length + this.#blobBytes);
-    header.writeUInt32BE(json.length, LENGTH_BYTES);
-    const parts = [header, json, ...this.#blobParts];
-    if (this.#blobBytes < 4 * FLUSH_BYTES) {
-      this.#socket.write(Buffer.concat(parts));
+    const json = `[${this.#messages.join(',')}]`;
+    const jsonEnd = 2 * LENGTH_BYTES + Buffer.byteLength(json);
+    // Large values are written without another copy.
+    const copiesBlob = this.#blobBytes < 4 * FLUSH_BYTES;
+    const frame = allocateBuffer(jsonEnd + (copiesBlob ? this.#blobBytes : 0));
+    frame.writeUInt32BE(jsonEnd - LENGTH_BYTES + this.#blobBytes);
+    frame.writeUInt32BE(frame.write(json, 2 * LENGTH_BYTES), LENGTH_BYTES);
+    if (copiesBlob) {
+      let offset = jsonEnd;
+      for (const part of this.#blobParts) {
+        frame.set(part, offset);
+        offset += part.length;
+      }
+      this.#socket.write(frame);
     } else {
-      // Without another copy of the large values.
       this.#socket.cork();
-      parts.forEach((part) => this.#socket.write(part));
+      [frame, ...this.#blobParts].forEach((part) => this.#socket.write(part));
       this.#socket.uncork();
     }
     this.#messages = [];
@@ -145,7 +165,7 @@ export class Channel {
   }
 
   #readFrames(handleMessage: (message: HostMessage, blob: FrameBlob) => void): void {
-    let input = Buffer.concat(this.#input);
+    let input = this.#input.length === 1 ? (this.#input[0] as Buffer) : Buffer.concat(this.#input);
     for (;;) {
       this.#requiredBytes = LENGTH_BYTES + (input.length < LENGTH_BYTES ? 0 : input.readUInt32BE());
       if (input.length < this.#requiredBytes) {

@@ -144,7 +144,8 @@ export type HostMessage =
 /** The channel moves each `Uint8Array` of an operation to the blob. Nobody modifies it later. */
 export type Operation =
   | ['put' | 'append', key: string, value: Uint8Array]
-  | ['overwrite', key: string, offset: number, bytes: Uint8Array]
+  /** Overwrites parts of a database page. Each range is `u32 offset, u32 length, bytes`. */
+  | ['patch', pageIndex: number, ranges: Uint8Array]
   | ['delete', key: string]
   | ['deleteRange', start: string, end: string | null]
   | ['setAlarm', timeMillis: number]

@@ -1,14 +1,10 @@
 import { MAX_PAYLOAD_BYTES } from '../limits.js';
 import type { MessageOperation } from '../protocol.js';
 import type { ObjectStore } from '../storage/object-store.js';
+import type { SocketState } from '../web/web-socket.js';
 
 /** A UTF-16 code unit takes at most three bytes. */
 const MAX_PUBLISHED_LENGTH = MAX_PAYLOAD_BYTES / 3;
-
-export interface Recipient {
-  /** The last operation that sends to it. */
-  operationNumber?: number;
-}
 
 /**
  * Makes one operation of consecutive sends of one message. Once that reaches all plain sockets, or all
@@ -19,42 +15,45 @@ export interface Recipient {
  */
 export class FanOut {
   readonly #store: ObjectStore;
-  readonly #recipientsById: ReadonlyMap<number, Recipient>;
   readonly #canPublish: boolean;
+  readonly #sockets = new Set<SocketState>();
   #operationNumber = 0;
   #recipientCount = 0;
 
-  constructor(
-    store: ObjectStore,
-    recipientsById: ReadonlyMap<number, Recipient>,
-    canPublish: boolean,
-  ) {
+  constructor(store: ObjectStore, canPublish: boolean) {
     this.#store = store;
-    this.#recipientsById = recipientsById;
     this.#canPublish = canPublish;
   }
 
-  sendMessage(id: number, recipient: Recipient, data: Uint8Array | string): void {
+  addSocket(id: number, socket: SocketState): void {
+    socket.id = id;
+    socket.fanOut = this;
+    this.#sockets.add(socket);
+  }
+
+  removeSocket(socket: SocketState): void {
+    socket.fanOut = undefined;
+    this.#sockets.delete(socket);
+  }
+
+  sendMessage(socket: SocketState, data: Uint8Array | string): void {
     const operation =
-      recipient.operationNumber === this.#operationNumber
+      socket.lastOperationNumber === this.#operationNumber
         ? undefined
         : this.#store.extendPlainMessage(data);
     if (operation === undefined) {
-      this.#store.addPlainMessage([
-        'send',
-        id,
-        typeof data === 'string' ? data.toWellFormed() : data,
-      ]);
-      recipient.operationNumber = ++this.#operationNumber;
+      const content = typeof data === 'string' ? data.toWellFormed() : data;
+      this.#store.addPlainMessage(['send', socket.id, content]);
+      socket.lastOperationNumber = ++this.#operationNumber;
       this.#recipientCount = 1;
     } else {
-      recipient.operationNumber = this.#operationNumber;
-      this.#addRecipient(operation, id);
+      socket.lastOperationNumber = this.#operationNumber;
+      this.#addRecipient(operation, socket.id);
     }
   }
 
   #addRecipient(operation: MessageOperation, id: number): void {
-    const omittedCount = this.#recipientsById.size - ++this.#recipientCount;
+    const omittedCount = this.#sockets.size - ++this.#recipientCount;
     if (omittedCount <= 1 && this.#canPublish && operation[2].length <= MAX_PUBLISHED_LENGTH) {
       operation[0] = 'publish';
       operation[1] = omittedCount === 0 ? null : this.#findOmittedId();
@@ -66,8 +65,8 @@ export class FanOut {
   }
 
   #findOmittedId(): number {
-    for (const [id, { operationNumber }] of this.#recipientsById) {
-      if (operationNumber !== this.#operationNumber) {
+    for (const { id, lastOperationNumber } of this.#sockets) {
+      if (lastOperationNumber !== this.#operationNumber) {
         return id;
       }
     }

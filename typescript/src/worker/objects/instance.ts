@@ -1,5 +1,5 @@
 import type { Channel, FrameBlob } from '../channel.js';
-import { callAsPromise, describeError } from '../conversions.js';
+import { describeError } from '../conversions.js';
 import { logError } from '../error-log.js';
 import { ANONYMOUS_NAME, type InputGate } from '../input-gate.js';
 import { MAX_ERROR_LENGTH, MAX_QUERY_REPLY_BYTES, MAX_REPLY_BYTES } from '../limits.js';
@@ -360,17 +360,30 @@ export class Instance implements InstanceParts {
     return handler(...parameters);
   }
 
-  /** Calls a handler whose result nobody awaits, if the class has it. */
-  #notifyHandler(name: string, ...parameters: unknown[]): Promise<void> {
-    const release = this.committer.retain();
-    return callAsPromise(() => this.#findHandler(name)?.(...parameters)).then(
-      release,
-      (error: unknown) => {
+  /**
+   * Calls a handler whose result nobody awaits, if the class has it. Returns undefined if it has
+   * ended, because each promise costs calls of Node's hooks.
+   */
+  #notifyHandler(name: string, ...parameters: unknown[]): Promise<void> | undefined {
+    try {
+      const result = this.#findHandler(name)?.(...parameters);
+      if (typeof result !== 'object') {
+        return undefined;
+      }
+      const release = this.committer.retain();
+      return Promise.resolve(result).then(release, (error: unknown) => {
         release();
-        this.#countFailure(error);
-        this.#reportFailure(error);
-      },
-    );
+        this.#handleUncaught(error);
+      });
+    } catch (error) {
+      this.#handleUncaught(error);
+      return undefined;
+    }
+  }
+
+  #handleUncaught(error: unknown): void {
+    this.#countFailure(error);
+    this.#reportFailure(error);
   }
 
   #countFailure(error: unknown): void {

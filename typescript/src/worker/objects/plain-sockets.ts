@@ -12,13 +12,13 @@ import {
   type WebSocket,
 } from '../web/web-socket.js';
 import type { Committer } from './committer.js';
-import { FanOut, type Recipient } from './fan-out.js';
+import { FanOut } from './fan-out.js';
 
 const ATTACH_TIMEOUT_MILLIS = 30_000;
 const ABNORMAL_CLOSURE = 1006;
 
 /** Calls a method of the application's object, if it has it, and logs its exception. */
-type HandlerNotifier = (name: string, ...parameters: unknown[]) => Promise<void>;
+type HandlerNotifier = (name: string, ...parameters: unknown[]) => Promise<void> | undefined;
 
 export interface CloseFrame {
   readonly code: number;
@@ -32,7 +32,7 @@ export interface ConnectionOwner {
   addUndoAction(undo: () => void): void;
 }
 
-interface Entry extends Recipient {
+interface Entry {
   readonly state: SocketState;
   /** Undefined for a socket with event listeners, which cannot hibernate. */
   readonly tags: readonly string[] | undefined;
@@ -55,13 +55,15 @@ export class PlainSockets {
   readonly #notifyHandler: HandlerNotifier;
   readonly #entries = new WeakMap<SocketState, Entry>();
   readonly #hibernatableEntries = new Set<Entry>();
+  /** Those of `#hibernatableEntries`, which most messages list. */
+  #listedSockets: WebSocket[] | undefined;
   readonly #entriesById = new Map<number, Entry>();
   readonly #entriesByToken = new Map<string, Entry>();
 
   constructor(committer: Committer, notifyHandler: HandlerNotifier, canPublish: boolean) {
     this.#notifyHandler = notifyHandler;
     this.#store = committer.store;
-    this.#fanOut = new FanOut(committer.store, this.#entriesById, canPublish);
+    this.#fanOut = new FanOut(committer.store, canPublish);
     listenerRegistries.set(committer, (state) =>
       this.#awaitClient(this.#addEntry({ state, tags: undefined, release: committer.retain() })),
     );
@@ -104,7 +106,14 @@ export class PlainSockets {
     if (entry.tags?.length) {
       this.#store.addOutput(['tags', id, entry.tags]);
     }
-    entry.state.queue.splice(0).forEach(entry.state.emit);
+    const { state } = entry;
+    for (const output of state.queue.splice(0)) {
+      if (output[0] === 'send') {
+        state.sendMessage(output[1]);
+      } else {
+        state.emit(output);
+      }
+    }
     return true;
   }
 
@@ -113,9 +122,13 @@ export class PlainSockets {
   }
 
   listSockets(tag: string | undefined): WebSocket[] {
+    if (tag === undefined) {
+      this.#listedSockets ??= Array.from(this.#hibernatableEntries, ({ state }) => state.webSocket);
+      return this.#listedSockets.slice();
+    }
     const sockets: WebSocket[] = [];
     for (const { state, tags } of this.#hibernatableEntries) {
-      if (tag === undefined || tags?.includes(tag)) {
+      if (tags?.includes(tag)) {
         sockets.push(state.webSocket);
       }
     }
@@ -145,7 +158,7 @@ export class PlainSockets {
     if (entry === undefined) {
       return undefined;
     }
-    const { webSocket, emit } = entry.state;
+    const { webSocket } = entry.state;
     if (entry.tags === undefined) {
       const isBlob = typeof data !== 'string' && webSocket.binaryType === 'blob';
       const event = new MessageEvent('message', { data: isBlob ? new Blob([data]) : data });
@@ -154,7 +167,7 @@ export class PlainSockets {
     } else if (autoResponse === undefined) {
       void this.#notifyHandler('webSocketMessage', webSocket, data);
     } else {
-      emit(['send', autoResponse]);
+      entry.state.sendMessage(autoResponse);
       return (entry.autoResponseMillis = Date.now());
     }
     return undefined;
@@ -165,6 +178,7 @@ export class PlainSockets {
     const entry = this.#entriesById.get(id);
     this.#entriesById.delete(id);
     if (entry !== undefined) {
+      this.#fanOut.removeSocket(entry.state);
       this.#closeEntry(entry, frame);
     }
   }
@@ -173,20 +187,23 @@ export class PlainSockets {
     this.#entries.set(entry.state, entry);
     if (entry.tags !== undefined) {
       this.#hibernatableEntries.add(entry);
+      this.#listedSockets?.push(entry.state.webSocket);
     }
     return entry;
   }
 
+  #unlistEntry(entry: Entry): void {
+    this.#hibernatableEntries.delete(entry);
+    this.#listedSockets = undefined;
+  }
+
   #bindEntry(entry: Entry, id: number): void {
     this.#entriesById.set(id, entry);
+    this.#fanOut.addSocket(id, entry.state);
     entry.state.emit = (output) => {
-      if (output[0] === 'send') {
-        this.#fanOut.sendMessage(id, entry, output[1]);
-      } else {
-        const [name, ...fields] = output;
-        this.#store.addOutput([name, id, ...fields] as Operation);
-        this.#rememberState(entry.state, output);
-      }
+      const [name, ...fields] = output;
+      this.#store.addOutput([name, id, ...fields] as Operation);
+      this.#rememberState(entry.state, output);
     };
   }
 
@@ -227,7 +244,7 @@ export class PlainSockets {
     state.emit = () => undefined;
     entry.release?.();
     if (frame === undefined) {
-      this.#hibernatableEntries.delete(entry);
+      this.#unlistEntry(entry);
       return;
     }
     const { code, reason, wasClean } = { ...frame, ...state.ownCloseFrame };
@@ -237,9 +254,14 @@ export class PlainSockets {
       state.webSocket.onclose?.(event);
     } else {
       // As on Cloudflare, the socket is listed until its handler has finished.
-      void this.#notifyHandler('webSocketClose', state.webSocket, code, reason, wasClean).then(() =>
-        this.#hibernatableEntries.delete(entry),
+      const handling = this.#notifyHandler(
+        'webSocketClose',
+        state.webSocket,
+        code,
+        reason,
+        wasClean,
       );
+      void Promise.resolve(handling).then(() => this.#unlistEntry(entry));
     }
   }
 }

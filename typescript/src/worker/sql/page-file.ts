@@ -5,7 +5,7 @@ import type { Operation } from '../protocol.js';
 export const PAGE_KEY_PREFIX = '\0sql/';
 export const PAGE_BYTES = 4096;
 
-/** Changes that are closer than this share an operation, whose header costs about as much. */
+/** Changes that are closer than this share a range, whose header in the log costs about as much. */
 const MAX_GAP_WORDS = 4;
 const WORD_BYTES = BigInt64Array.BYTES_PER_ELEMENT;
 const PAGE_WORDS = PAGE_BYTES / WORD_BYTES;
@@ -23,13 +23,16 @@ function viewField(page: Uint8Array, offset: number): Uint8Array {
   return page.subarray(offset, offset + FIELD_BYTES);
 }
 
-function getPageKey(pageIndex: number): string {
+export function getPageKey(pageIndex: number): string {
   return PAGE_KEY_PREFIX + pageIndex.toString(16).padStart(8, '0');
 }
 
 /** Copying a page into these costs less than a view of it. */
 const [OLD_WORDS, NEW_WORDS] = [new BigInt64Array(PAGE_WORDS), new BigInt64Array(PAGE_WORDS)];
 const [OLD_BYTES, NEW_BYTES] = [new Uint8Array(OLD_WORDS.buffer), new Uint8Array(NEW_WORDS.buffer)];
+/** Every range but the first follows a gap that is longer than its header. */
+const PATCH_WORDS = new BigInt64Array(1 + PAGE_WORDS);
+const PATCH_VIEW = new DataView(PATCH_WORDS.buffer);
 
 /** Returns the first index from `startIndex` at which the words differ, or their count. */
 function findChange(oldWords: BigInt64Array, newWords: BigInt64Array, startIndex: number): number {
@@ -39,6 +42,30 @@ function findChange(oldWords: BigInt64Array, newWords: BigInt64Array, startIndex
     index++;
   }
   return index;
+}
+
+/** Returns the ranges of a `patch` operation, which are valid until the next call. */
+function encodePatch(oldPage: Uint8Array, newPage: Uint8Array): Uint8Array {
+  OLD_BYTES.set(oldPage);
+  NEW_BYTES.set(newPage);
+  let patchIndex = 0;
+  for (let start = findChange(OLD_WORDS, NEW_WORDS, 0); start < PAGE_WORDS;) {
+    const headerOffset = WORD_BYTES * patchIndex++;
+    let [end, next] = [start, start];
+    for (
+      ;
+      next < PAGE_WORDS && next <= end + MAX_GAP_WORDS;
+      next = findChange(OLD_WORDS, NEW_WORDS, end)
+    ) {
+      while (end <= next) {
+        PATCH_WORDS[patchIndex++] = NEW_WORDS[end++] as bigint;
+      }
+    }
+    PATCH_VIEW.setUint32(headerOffset, start * WORD_BYTES);
+    PATCH_VIEW.setUint32(headerOffset + WORD_BYTES / 2, (end - start) * WORD_BYTES);
+    start = next;
+  }
+  return new Uint8Array(PATCH_WORDS.buffer, 0, patchIndex * WORD_BYTES);
 }
 
 /** A database file whose pages are stored values. Each write becomes the bytes that it changed. */
@@ -96,40 +123,27 @@ export class PageFile {
   }
 
   writePage(pageIndex: number, source: Uint8Array): void {
-    const key = getPageKey(pageIndex);
     const page = this.#pages[pageIndex];
     if (pageIndex === 0) {
       source.set(viewField(source, CHANGE_COUNTER_OFFSET), APPLICATION_ID_OFFSET);
     }
     // SQLite zeroes each page that it frees, and logging those zeros would cost the table's size.
-    if (pageIndex < this.#pages.length - 1 && EMPTY_PAGE.equals(source)) {
+    if (source[0] === 0 && pageIndex < this.#pages.length - 1 && EMPTY_PAGE.equals(source)) {
       if (page !== undefined) {
         this.#pages[pageIndex] = undefined;
-        this.#emit(['delete', key]);
+        this.#emit(['delete', getPageKey(pageIndex)]);
       }
       return;
     }
     if (page === undefined) {
       this.#pages[pageIndex] = this.#copyPage(source);
-      this.#emit(['put', key, new Uint8Array(source)]);
+      this.#emit(['put', getPageKey(pageIndex), new Uint8Array(source)]);
       return;
     }
-    OLD_BYTES.set(page);
-    NEW_BYTES.set(source);
-    for (let start = findChange(OLD_WORDS, NEW_WORDS, 0); start < PAGE_WORDS;) {
-      let end = start + 1;
-      let next = findChange(OLD_WORDS, NEW_WORDS, end);
-      for (
-        ;
-        next < PAGE_WORDS && next <= end + MAX_GAP_WORDS;
-        next = findChange(OLD_WORDS, NEW_WORDS, end)
-      ) {
-        end = next + 1;
-      }
-      const changed = copyToBuffer(source.subarray(start * WORD_BYTES, end * WORD_BYTES));
-      page.set(changed, start * WORD_BYTES);
-      this.#emit(['overwrite', key, start * WORD_BYTES, changed]);
-      start = next;
+    const patch = encodePatch(page, source);
+    if (patch.length > 0) {
+      page.set(source);
+      this.#emit(['patch', pageIndex, copyToBuffer(patch)]);
     }
   }
 

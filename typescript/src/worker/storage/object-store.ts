@@ -396,8 +396,12 @@ export class ObjectStore {
     if (this.#pageOperations.length > 0) {
       this.#storedPageCount = undefined;
       this.#checkPageGrowth();
-      const laterOperations = operations.splice(this.#pageOperationIndex);
-      operations = operations.concat(this.#pageOperations.splice(0), laterOperations);
+      const [pageOperations, index] = [this.#pageOperations, this.#pageOperationIndex];
+      this.#pageOperations = [];
+      operations =
+        operations.length === 0
+          ? pageOperations
+          : operations.slice(0, index).concat(pageOperations, operations.slice(index));
     }
     this.#operations = [];
     this.#byteCount = this.#writeCount = this.#pageOperationIndex = 0;
@@ -438,11 +442,16 @@ export class ObjectStore {
 
   /** SQLite's limit does not apply to free pages, whose room keys may have taken. */
   #checkPageGrowth(): void {
-    const countOperations = (kind: string) =>
-      this.#pageOperations.filter(([name]) => name === kind).length;
-    if (this.#exceedsMemory(0) && countOperations('put') > countOperations('delete')) {
+    if (
+      this.#exceedsMemory(0) &&
+      this.#countPageOperations('put') > this.#countPageOperations('delete')
+    ) {
       throw new RefusedError('limit_exceeded', MEMORY_LIMIT_MESSAGE);
     }
+  }
+
+  #countPageOperations(kind: Operation[0]): number {
+    return this.#pageOperations.filter(([name]) => name === kind).length;
   }
 
   /** Counts the pages of earlier commits, so the node decides on those of this one. */

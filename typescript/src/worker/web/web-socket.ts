@@ -39,6 +39,10 @@ export function decodeAttachment(bytes: Uint8Array): unknown {
 
 /** What the runtime knows about a socket, kept apart because libraries add properties to sockets. */
 export class SocketState {
+  /** While a client is attached, it takes the messages in place of `emit`. These fields are its own. */
+  fanOut: { sendMessage(state: SocketState, data: Uint8Array | string): void } | undefined;
+  id = 0;
+  lastOperationNumber = -1;
   peer: SocketState | undefined;
   /** For the socket in a stub's response: how the node finds its other end. */
   upgrade: UpgradeTicket | ClosedUpgrade | undefined;
@@ -52,6 +56,14 @@ export class SocketState {
   readonly queue: SocketOutput[] = [];
   emit: (output: SocketOutput) => void = (output) => this.queue.push(output);
   readonly webSocket: WebSocket = new WebSocket(this);
+
+  sendMessage(data: Uint8Array | string): void {
+    if (this.fanOut === undefined) {
+      this.emit(['send', data]);
+    } else {
+      this.fanOut.sendMessage(this, data);
+    }
+  }
 
   accept(): void {
     if (this.upgrade !== undefined || this.peer?.isAccepted) {
@@ -127,7 +139,7 @@ export class WebSocket extends EventTarget {
     if (this.#state.hasSentClose) {
       throw new TypeError("Can't call WebSocket send() after close().");
     }
-    this.#state.emit(['send', typeof message === 'string' ? message : convertMessage(message)]);
+    this.#state.sendMessage(typeof message === 'string' ? message : convertMessage(message));
   }
 
   close(code = NORMAL_CLOSURE, reason = ''): void {

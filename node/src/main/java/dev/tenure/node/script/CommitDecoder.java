@@ -13,10 +13,14 @@ import dev.tenure.core.object.script.ScriptHost;
 import dev.tenure.core.session.LargeMessage;
 import dev.tenure.core.session.SessionTable;
 import dev.tenure.core.session.endpoint.PlainMessage;
+import dev.tenure.core.storage.state.Operation;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
@@ -122,6 +126,8 @@ final class CommitDecoder {
         byte[] suffix = readBytes(second);
         yield onStorage(storage -> storage.append(key, suffix));
       }
+      case "patch" -> createPatch(first.intValue(), ByteBuffer.wrap(readBytes(second)));
+      // Bundles of protocol 1 send this in place of a patch.
       case "overwrite" -> {
         String key = readText(first);
         byte[] bytes = readBytes(operation.required(3));
@@ -197,6 +203,19 @@ final class CommitDecoder {
       case "ephemeral" -> connection -> connection.setEphemeralAllowed(first.booleanValue());
       default -> throw new IllegalArgumentException("unknown operation: " + name);
     };
+  }
+
+  private static Consumer<Target> createPatch(int pageIndex, ByteBuffer ranges) {
+    String key = Operation.DATABASE_PREFIX + HexFormat.of().toHexDigits(pageIndex);
+    var overwrites = new ArrayList<Operation.Overwrite>();
+    while (ranges.hasRemaining()) {
+      int offset = ranges.getInt();
+      var bytes = new byte[Objects.checkIndex(ranges.getInt(), ranges.remaining() + 1)];
+      ranges.get(bytes);
+      overwrites.add(new Operation.Overwrite(key, offset, bytes));
+    }
+    return target ->
+        overwrites.forEach(each -> target.overwriteValue(each.key(), each.offset(), each.bytes()));
   }
 
   private static Consumer<Target> createBroadcast(byte[] payload, JsonNode tag, JsonNode exceptId) {

@@ -8,8 +8,8 @@ import java.time.Duration;
  * which costs more than a small handler, so on a busy node the messages of sockets wait for each
  * other. See journal/decisions/script-write-cost.md.
  *
- * <p>Invariant: a message waits for at most one interval. The intervals of all workers end together,
- * so that their commits also share the log's packets and syncs. Thread: the shard.
+ * <p>Invariant: a message waits for at most one interval. The intervals of all workers end
+ * together, so that their commits also share the log's packets and syncs. Thread: the shard.
  */
 final class FlushPacer {
   private static final long MAX_INTERVAL_NANOS = Duration.ofMillis(4).toNanos();

@@ -395,7 +395,8 @@ final class ShardWorker implements WorkerSupervisor.Worker {
     send(createOutput(type, idName, id, properties));
   }
 
-  private static WorkerProcess.Output createOutput(String type, String idName, long id, Consumer<FrameWriter> properties) {
+  private static WorkerProcess.Output createOutput(
+      String type, String idName, long id, Consumer<FrameWriter> properties) {
     return frame -> {
       frame.startMessage(type).writeNumberProperty(idName, id);
       properties.accept(frame);
@@ -593,12 +594,16 @@ final class ShardWorker implements WorkerSupervisor.Worker {
       }
       countUnstarted(1);
       batch.add(
-          createOutput("event", "g", generation,
+          createOutput(
+              "event",
+              "g",
+              generation,
               frame -> {
                 frame.getJson().writeNumberProperty("id", eventId);
                 EventEncoder.writeEvent(frame, event);
               }));
-      flushPacer.requestFlush(event instanceof ScriptEvent.Plain || event instanceof ScriptEvent.Send);
+      flushPacer.requestFlush(
+          event instanceof ScriptEvent.Plain || event instanceof ScriptEvent.Send);
     }
 
     @Override

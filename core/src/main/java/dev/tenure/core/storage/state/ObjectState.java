@@ -33,7 +33,9 @@ public final class ObjectState extends StateView {
   private Header header;
   private boolean isInTransaction;
 
-  /** The latest operation of the current write if it has copied a value, which nothing else shares. */
+  /**
+   * The latest operation of the current write if it has copied a value, which nothing else shares.
+   */
   private @Nullable Overwritten lastOverwritten;
 
   private record Overwritten(String key, ExtentValue value) {}
@@ -151,7 +153,8 @@ public final class ObjectState extends StateView {
   }
 
   /** A write changes several ranges of a database page in a row, and copies it only once. */
-  private void overwriteValue(Operation.Overwrite overwrite, Position position, @Nullable Overwritten previous) {
+  private void overwriteValue(
+      Operation.Overwrite overwrite, Position position, @Nullable Overwritten previous) {
     if (previous != null
         && previous.key().equals(overwrite.key())
         && previous.value().tryOverwriteInPlace(overwrite.offset(), overwrite.bytes())) {
@@ -168,9 +171,11 @@ public final class ObjectState extends StateView {
           "an overwrite must lie within an existing value: offset=%d, byteCount=%d, valueLength=%d"
               .formatted(overwrite.offset(), overwrite.bytes().length, valueLength));
     }
-    ExtentValue changed = ExtentValue.from(current).overwrite((int) overwrite.offset(), overwrite.bytes());
+    ExtentValue changed =
+        ExtentValue.from(current).overwrite((int) overwrite.offset(), overwrite.bytes());
     values.put(key, changed, position);
-    lastOverwritten = overwrite.bytes().length == 0 ? null : new Overwritten(overwrite.key(), changed);
+    lastOverwritten =
+        overwrite.bytes().length == 0 ? null : new Overwritten(overwrite.key(), changed);
   }
 
   private void setAlarm(SetAlarm alarm, Position position) {
