@@ -15,7 +15,6 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cases that need no node. {@code bin/check-upgrade} enables a format in a fleet. */
 class EnableFormatCommandTest extends EmulatedBucketTest {
@@ -45,9 +44,8 @@ class EnableFormatCommandTest extends EmulatedBucketTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void enablesTheFormatOfAClusterWhoseEarlierReleaseHasStopped(boolean isClosed)
+  @Test
+  void enablesTheFormatOfAClusterWhoseEarlierReleaseHasStopped()
       throws IOException, InterruptedException {
     putObject(ClusterIdentity.KEY, Json.encode(new ClusterIdentity(UUID.randomUUID(), 1), 4));
     try (BucketSession session = openSession("test")) {
@@ -55,7 +53,7 @@ class EnableFormatCommandTest extends EmulatedBucketTest {
           session,
           BackupFixtureTest.LARGE_KEY,
           new Position(1, 1),
-          isClosed ? new Lease.Closure(1, 1, 1, Verdict.COMPLETE) : null);
+          new Lease.Closure(1, 1, 1, Verdict.COMPLETE));
     }
     putObject(
         listKeys(MemberKeys.PREFIX).findFirst().orElseThrow(),

@@ -166,12 +166,23 @@ class LivenessCommandsTest extends EmulatedBucketTest {
         .contains("n1 is down");
   }
 
-  @Test
-  void enableFormatRefusesWhileANodeOfFormat4Runs() throws Exception {
+  private void storeFormat4() throws IOException, InterruptedException {
     putObject(ClusterIdentity.KEY, Json.encode(new ClusterIdentity(UUID.randomUUID(), 1), 4));
     putObject(
         MemberKeys.getKey(lease.getMember()).replace("%", "%25"),
         Json.encode(new SupportedVersions(3, 4, 4)));
+  }
+
+  @Test
+  void enableFormatAcceptsAKilledNodeOfFormat4() throws Exception {
+    storeFormat4();
+
+    assertThat(run("enable-format", "5").output()).contains("5 is enabled");
+  }
+
+  @Test
+  void enableFormatRefusesWhileANodeOfFormat4Runs() throws Exception {
+    storeFormat4();
     String key = Lease.getKey(incarnation);
     putObject(key, createLease(peer.address(), LONG_LEASE_MILLIS, 1).encode());
     int initialPutCount = getPutCount();

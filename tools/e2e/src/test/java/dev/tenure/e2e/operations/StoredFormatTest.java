@@ -83,7 +83,7 @@ class StoredFormatTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 4})
+  @ValueSource(ints = {1, 2, 4, 5})
   void recoversEveryWriteAndErasesReplies(int formatVersion)
       throws IOException, InterruptedException {
     checkRecovery(formatVersion);

@@ -63,15 +63,27 @@ class RollingUpgradeCheck {
       }
     }
 
-    assertThat(readDocument(cluster, "cluster.json").required("formatVersion").asInt())
-        .isLessThan(format);
     var board = new ObjectId("board", "deleted-after-upgrade");
     cluster.sendRequest("PUT", board, "/shapes/a", "value");
     String adminUrl = cluster.getNodes().getFirst().getAdminUrl().toString();
     cluster.runCommand("delete", board.toString(), "--admin-url", adminUrl).requireSuccess();
     assertThat(readDocument(cluster, "cluster.json").required("formatVersion").asInt())
-        .isEqualTo(format);
+        .isLessThan(format);
+
+    // The rollback is still possible after that deletion.
+    cluster.getNodes().forEach(node -> restartNode(context, node, currentRelease));
+    assertThat(cluster.sendRequest("GET", board, "/shapes", "").body()).isEqualTo("{}");
     cluster.getNodes().forEach(node -> restartNode(context, node, nextRelease));
+
+    cluster.runBucketCommand("enable-format", String.valueOf(format)).requireSuccess();
+    LocalNode first = cluster.getNodes().getFirst();
+    context.kill(first);
+    cluster.setInstallation(currentRelease);
+    context.expectStartRefused(first, "the enabled format version is " + format);
+    cluster.setInstallation(nextRelease);
+    startNode(context, first);
+    cluster.getNodes().forEach(node -> restartNode(context, node, nextRelease));
+    checkLogs(cluster);
   }
 
   private static void runScenario(Path directory, Consumer<FaultContext> steps) {
@@ -134,6 +146,10 @@ class RollingUpgradeCheck {
     assertThat(cluster.runBucketCommand("collect").errorOutput()).contains("use a newer release");
     cluster.setInstallation(nextRelease);
     startNode(context, second);
+    checkLogs(cluster);
+  }
+
+  private static void checkLogs(LocalCluster cluster) {
     assertThat(cluster.getNodes())
         .allSatisfy(
             node ->
