@@ -164,7 +164,7 @@ class RequestLimiterTest {
     for (String key : List.of("leases/first", "leases/second")) {
       new ConditionalWriter(node.client).write(key, null, new byte[1], _ -> {});
     }
-    waitUntil(node.client.getWriteProgress()::isOutage);
+    waitUntil(node.client.getAvailability().writes::hasOutage);
 
     assertThat(measureTime(node.startWrites(Priority.BACKGROUND, 1), 1))
         .isLessThan(Duration.ofSeconds(1));
@@ -270,7 +270,7 @@ class RequestLimiterTest {
 
     assertThat(answerCount.get()).isGreaterThan(7 * RequestLimiter.MAX_IN_FLIGHT_COUNT);
 
-    assertThat(node.client.getReadProgress().isOutage()).isFalse();
+    assertThat(node.client.getAvailability().reads.hasOutage()).isFalse();
   }
 
   @ParameterizedTest
@@ -286,7 +286,7 @@ class RequestLimiterTest {
     runFor(Duration.ofSeconds(20));
 
     assertThat(node.countRequests()).isLessThanOrEqualTo(20 * 5);
-    assertThat(node.client.getWriteProgress().isOutage()).isTrue();
+    assertThat(node.client.getAvailability().writes.hasOutage()).isTrue();
     node.faults.clear();
     assertThat(measureTime(storedCount, 10).plus(measureTime(readCount, 10)))
         .isLessThan(Duration.ofSeconds(1));
@@ -313,7 +313,7 @@ class RequestLimiterTest {
     var node = new Node();
     node.faults.outage = Outage.WRITES;
     AtomicInteger storedCount = node.startWrites(Priority.BACKGROUND, 1000);
-    waitUntil(node.client.getWriteProgress()::isOutage);
+    waitUntil(node.client.getAvailability().writes::hasOutage);
 
     assertThat(measureTime(node.startReads(Priority.BACKGROUND, 100, 0), 100))
         .isLessThan(Duration.ofSeconds(2));
@@ -332,8 +332,8 @@ class RequestLimiterTest {
 
     waitUntil(
         () -> {
-          assertThat(throttled.client.getWriteProgress().isOutage()).isFalse();
-          assertThat(other.client.getReadProgress().isOutage()).isFalse();
+          assertThat(throttled.client.getAvailability().writes.hasOutage()).isFalse();
+          assertThat(other.client.getAvailability().reads.hasOutage()).isFalse();
           return storedCount.get() >= 900;
         });
   }

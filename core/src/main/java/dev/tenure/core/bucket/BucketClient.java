@@ -239,14 +239,9 @@ public final class BucketClient {
     limiter.attemptObserver = observer;
   }
 
-  /** Describes the reads of the whole node. */
-  public BucketProgress getReadProgress() {
-    return limiter.getProgress(false);
-  }
-
-  /** Describes the writes of the whole node. */
-  public BucketProgress getWriteProgress() {
-    return limiter.getProgress(true);
+  /** Describes the requests of the whole node. */
+  public BucketAvailability getAvailability() {
+    return limiter.availability;
   }
 
   /** Whether any of the node's foreground requests waits, or the store has a queue or an outage. */
@@ -411,9 +406,7 @@ public final class BucketClient {
 
   /** Whether this client's latest attempt has failed, or the node has an outage. */
   public boolean hasFailures() {
-    return bucket.queue().consecutiveFailureCount > 0
-        || getReadProgress().isOutage()
-        || getWriteProgress().isOutage();
+    return bucket.queue().consecutiveFailureCount > 0 || getAvailability().hasOutage();
   }
 
   /** Returns the total number of attempts that have failed or settled nothing. */
@@ -512,8 +505,8 @@ public final class BucketClient {
       Runnable checkOutage =
           () -> {
             if (inFlightCount == 0
-                && getReadProgress()
-                    .hasOutageLasted(LONG_OUTAGE_NANOS, scheduler.getMonotonicNanos())) {
+                && getAvailability().reads.getOutageNanos(scheduler.getMonotonicNanos())
+                    >= LONG_OUTAGE_NANOS) {
               cancel();
               onOutage.accept(new Failure(0, "the bucket has an outage of reads"));
             } else {
@@ -644,7 +637,7 @@ public final class BucketClient {
         inFlightCount--;
         if (ticket.queue.consecutiveFailureCount >= PACED_FAILURE_COUNT
             && ticket.queue.priority != Priority.RESERVED
-            && !limiter.getProgress(request.isWrite()).isOutage()) {
+            && !getAvailability().getDirection(request.isWrite()).hasOutage()) {
           scheduler.schedule(FAILURE_SLOT_NANOS, () -> limiter.release(ticket));
         } else {
           limiter.release(ticket);

@@ -53,9 +53,8 @@ public final class RequestLimiter {
   private static final long OUTAGE_BACKGROUND_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   final int bytesPerCost;
+  final BucketAvailability availability;
   private final boolean followsDelay;
-  private final BucketProgress readProgress;
-  private final BucketProgress writeProgress;
   private final DelayEstimator estimator;
   private final SlowRouteDetector slowRoute = new SlowRouteDetector();
   private final Set<RequestQueue> waitingQueues = new LinkedHashSet<>();
@@ -89,8 +88,7 @@ public final class RequestLimiter {
   RequestLimiter(Bucket bucket, long nowNanos, boolean followsDelay) {
     this.followsDelay = followsDelay;
     bytesPerCost = bucket.getRequestEquivalentBytes();
-    readProgress = new BucketProgress(nowNanos);
-    writeProgress = new BucketProgress(nowNanos);
+    availability = new BucketAvailability(nowNanos, this::handleOutageEnded);
     estimator = new DelayEstimator(nowNanos);
     foreground = new CongestionWindow(FOREGROUND_SETTINGS, nowNanos);
     background = new CongestionWindow(BACKGROUND_SETTINGS, nowNanos);
@@ -102,10 +100,6 @@ public final class RequestLimiter {
     nextLargeBackgroundNanos = nowNanos;
   }
 
-  BucketProgress getProgress(boolean isWrite) {
-    return isWrite ? writeProgress : readProgress;
-  }
-
   synchronized long getBaseNanos(boolean isWrite) {
     return estimator.getBaseNanos(isWrite);
   }
@@ -115,7 +109,9 @@ public final class RequestLimiter {
   }
 
   synchronized boolean isCongested(long nowNanos) {
-    return foregroundWaitingCount > 0 || nowNanos - congestedUntilNanos < 0 || hasOutage();
+    return foregroundWaitingCount > 0
+        || nowNanos - congestedUntilNanos < 0
+        || availability.hasOutage();
   }
 
   synchronized boolean isRouteSlow(long nowNanos) {
@@ -135,7 +131,7 @@ public final class RequestLimiter {
     synchronized (this) {
       ticket.number = nextNumber++;
       ticket.isSmall = getBodyCost(ticket.byteCount) <= 1;
-      if (!ticket.isWrite && !ticket.isRepeat && readProgress.isOutage()) {
+      if (!ticket.isWrite && !ticket.isRepeat && availability.reads.hasOutage()) {
         // The outage may concern only the keys whose reads are being repeated.
         ticket.queue.getTickets(ticket).addFirst(ticket);
       } else {
@@ -162,7 +158,7 @@ public final class RequestLimiter {
       return false;
     }
     return queue.ignoresOutage
-        || (!getProgress(isWrite).isOutage()
+        || (!availability.getDirection(isWrite).hasOutage()
             && nowNanos - congestedUntilNanos >= 0
             && (queue.priority == Priority.RESERVED
                 || (foregroundWaitingCount == 0 && foreground.hasRoom(nowNanos))));
@@ -206,22 +202,18 @@ public final class RequestLimiter {
     }
   }
 
-  synchronized void recordSuccess(RequestQueue queue, boolean isWrite) {
-    long nowNanos = queue.loop.getMonotonicNanos();
-    boolean wasOutage = getProgress(isWrite).isOutage();
-    getProgress(isWrite).recordSuccess(nowNanos);
-    if (wasOutage) {
-      outageNumber++;
-      estimator.startRound(nowNanos);
-      foreground.restart(nowNanos);
-      background.restart(nowNanos);
-      startTickets(queue.loop, null);
-    }
+  private synchronized void handleOutageEnded(Scheduler loop) {
+    long nowNanos = loop.getMonotonicNanos();
+    outageNumber++;
+    estimator.startRound(nowNanos);
+    foreground.restart(nowNanos);
+    background.restart(nowNanos);
+    startTickets(loop, null);
   }
 
   /** Records that the store has throttled an operation's first attempt, or has not answered it. */
   synchronized void recordThrottled() {
-    if (!hasOutage()) {
+    if (!availability.hasOutage()) {
       estimator.recordThrottled();
     }
   }
@@ -257,7 +249,7 @@ public final class RequestLimiter {
         ticket.queue.loop.execute(ticket.onStart);
       }
     }
-    if (hasOutage() && !waitingQueues.isEmpty() && !hasOutageTimer) {
+    if (availability.hasOutage() && !waitingQueues.isEmpty() && !hasOutageTimer) {
       hasOutageTimer = true;
       loop.schedule(OUTAGE_INTERVAL_NANOS / 4, () -> handleOutageTimer(loop));
     }
@@ -282,7 +274,7 @@ public final class RequestLimiter {
 
   /** In an outage the queues take turns, because it may concern only the keys of some. */
   private boolean precedes(RequestQueue first, RequestQueue second) {
-    int order = hasOutage() ? 0 : Integer.compare(getRank(first), getRank(second));
+    int order = availability.hasOutage() ? 0 : Integer.compare(getRank(first), getRank(second));
     return order == 0 ? first.lastStartNumber < second.lastStartNumber : order < 0;
   }
 
@@ -330,7 +322,7 @@ public final class RequestLimiter {
   /** Each client's first write is sent, because the outage may concern only other keys. */
   private boolean isHeldByOutage(Ticket ticket, long nowNanos) {
     RequestQueue queue = ticket.queue;
-    if (!getProgress(ticket.isWrite).isOutage()
+    if (!availability.getDirection(ticket.isWrite).hasOutage()
         || queue.ignoresOutage
         || (ticket.isWrite && queue.triedOutageNumber != outageNumber)) {
       return false;
@@ -350,7 +342,7 @@ public final class RequestLimiter {
           ? OUTAGE_BACKGROUND_NANOS
           : OUTAGE_INTERVAL_NANOS;
     }
-    return writeProgress.isOutage() ? FULL_OUTAGE_READ_NANOS : OUTAGE_INTERVAL_NANOS;
+    return availability.writes.hasOutage() ? FULL_OUTAGE_READ_NANOS : OUTAGE_INTERVAL_NANOS;
   }
 
   private void recordStart(Ticket ticket, long nowNanos) {
@@ -360,7 +352,7 @@ public final class RequestLimiter {
     queue.lastStartNumber = nextNumber++;
     if (ticket.isWrite) {
       lastWriteStartNanos = nowNanos;
-      if (writeProgress.isOutage()) {
+      if (availability.writes.hasOutage()) {
         queue.triedOutageNumber = outageNumber;
       }
       queue.nextOutageWriteNanos = nowNanos + getBodyCost(ticket.byteCount) * OUTAGE_INTERVAL_NANOS;
@@ -387,10 +379,6 @@ public final class RequestLimiter {
       inFlightCount++;
       getWindow(queue).addCost(getCost(ticket.isWrite, ticket.byteCount), ticket.isSmall, nowNanos);
     }
-  }
-
-  private boolean hasOutage() {
-    return readProgress.isOutage() || writeProgress.isOutage();
   }
 
   private CongestionWindow getWindow(RequestQueue queue) {

@@ -1,7 +1,6 @@
 package dev.tenure.core.cluster;
 
-import dev.tenure.core.bucket.RequestStalls;
-import dev.tenure.core.bucket.RequestStalls.Kind;
+import dev.tenure.core.bucket.BucketAvailability;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.EventRecorder;
 import dev.tenure.core.port.Scheduler;
@@ -26,8 +25,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class BucketGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(BucketGuard.class);
-  private static final Bucket.Failure NOT_SENT =
-      new Bucket.Failure(0, "not sent: the bucket no longer holds this cluster");
 
   /**
    * The keys of this node's incarnation.
@@ -41,7 +38,6 @@ public final class BucketGuard {
   private final EventRecorder events;
   private final UUID clusterId;
   private final long intervalNanos;
-  private final RequestStalls stalls;
   private volatile boolean isLost;
   private boolean isRolledBack;
   private @Nullable OwnKeys ownKeys;
@@ -57,7 +53,6 @@ public final class BucketGuard {
     this.events = events;
     this.clusterId = clusterId;
     this.intervalNanos = intervalNanos;
-    this.stalls = new RequestStalls(scheduler.getMonotonicNanos());
   }
 
   public void scheduleCheck() {
@@ -67,11 +62,6 @@ public final class BucketGuard {
   /** Names the keys of an incarnation once both are stored. */
   public void setOwnKeys(OwnKeys keys) {
     ownKeys = keys;
-  }
-
-  /** Returns the stalls of the requests that have passed {@link #guardBucket}. */
-  public RequestStalls getRequestStalls() {
-    return stalls;
   }
 
   public boolean isLost() {
@@ -173,77 +163,41 @@ public final class BucketGuard {
 
     @Override
     public void get(String key, Consumer<GetResult> callback) {
-      sendUnlessLost(
-          Kind.GET, key, 0, callback, callback::accept, onResult -> target.get(key, onResult));
+      sendUnlessLost(callback::accept, () -> target.get(key, callback));
     }
 
     @Override
     public void getBounded(String key, long maxBytes, Consumer<BoundedResult> callback) {
-      sendUnlessLost(
-          Kind.GET,
-          key,
-          0,
-          callback,
-          callback::accept,
-          onResult -> target.getBounded(key, maxBytes, onResult));
+      sendUnlessLost(callback::accept, () -> target.getBounded(key, maxBytes, callback));
     }
 
     @Override
     public void putConditionally(
         String key, @Nullable String expectedEtag, byte[] body, Consumer<PutResult> callback) {
       sendUnlessLost(
-          Kind.PUT,
-          key,
-          body.length,
-          callback,
-          callback::accept,
-          onResult -> target.putConditionally(key, expectedEtag, body, onResult));
+          callback::accept, () -> target.putConditionally(key, expectedEtag, body, callback));
     }
 
     @Override
     public void list(String prefix, String startAfter, Consumer<ListResult> callback) {
-      sendUnlessLost(
-          Kind.LIST,
-          prefix,
-          0,
-          callback,
-          callback::accept,
-          onResult -> target.list(prefix, startAfter, onResult));
+      sendUnlessLost(callback::accept, () -> target.list(prefix, startAfter, callback));
     }
 
     @Override
     public void delete(String key, Consumer<DeleteResult> callback) {
-      sendUnlessLost(
-          Kind.DELETE,
-          key,
-          0,
-          callback,
-          callback::accept,
-          onResult -> target.delete(key, onResult));
+      sendUnlessLost(callback::accept, () -> target.delete(key, callback));
     }
 
     @Override
     public void deleteEarlierVersions(String key, Consumer<DeleteResult> callback) {
-      sendUnlessLost(
-          Kind.DELETE,
-          key,
-          0,
-          callback,
-          callback::accept,
-          onResult -> target.deleteEarlierVersions(key, onResult));
+      sendUnlessLost(callback::accept, () -> target.deleteEarlierVersions(key, callback));
     }
 
-    private <T> void sendUnlessLost(
-        Kind method,
-        String key,
-        int uploadBytes,
-        Consumer<T> callback,
-        Consumer<Failure> onNotSent,
-        Consumer<Consumer<T>> request) {
+    private void sendUnlessLost(Consumer<Failure> onNotSent, Runnable request) {
       if (isLost) {
-        loop.schedule(0, () -> onNotSent.accept(NOT_SENT));
+        loop.schedule(0, () -> onNotSent.accept(BucketAvailability.NOT_SENT));
       } else {
-        request.accept(stalls.observeRequest(loop, method, key, uploadBytes, callback));
+        request.run();
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.tenure.core.cluster;
 
+import dev.tenure.core.bucket.BucketAvailability;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.model.Peer;
@@ -50,6 +51,10 @@ public record ClusterContext(
     return (int)
         Math.min(
             config.maxSegmentBytes(), memory.getBudget().getLimitBytes() / SEGMENT_BUDGET_DIVISOR);
+  }
+
+  public BucketAvailability getBucketAvailability() {
+    return leaseBucket.getAvailability();
   }
 
   public long getNowNanos() {

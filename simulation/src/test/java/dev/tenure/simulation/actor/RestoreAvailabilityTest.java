@@ -151,7 +151,8 @@ class RestoreAvailabilityTest {
     // The failures of a single key are no outage.
     owner.getLoop().runTask(() -> context.leaseBucket().get("first", _ -> {}));
     owner.getLoop().runTask(() -> context.leaseBucket().get("second", _ -> {}));
-    objects.waitUntil("reads have an outage", context.leaseBucket().getReadProgress()::isOutage);
+    objects.waitUntil(
+        "reads have an outage", context.leaseBucket().getAvailability().reads::hasOutage);
 
     owner.getLoop(FIRST).runTask(() -> object.readRecords(0, 8 << 20, _ -> {}));
     objects.runFor(Duration.ofSeconds(4));

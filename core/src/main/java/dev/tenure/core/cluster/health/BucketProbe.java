@@ -1,8 +1,9 @@
 package dev.tenure.core.cluster.health;
 
+import dev.tenure.core.bucket.BucketAvailability;
+import dev.tenure.core.bucket.BucketAvailability.Kind;
+import dev.tenure.core.bucket.BucketAvailability.Source;
 import dev.tenure.core.bucket.ConditionalWriter;
-import dev.tenure.core.bucket.RequestStalls;
-import dev.tenure.core.bucket.RequestStalls.Kind;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.memory.Reservation;
@@ -52,7 +53,7 @@ final class BucketProbe {
   /** Sends a request with each method. It does not read a large body back. */
   void probeAllMethods(int bodyBytes, Consumer<Result> callback) {
     Set<Kind> steps = EnumSet.of(Kind.PUT, Kind.LIST, Kind.DELETE);
-    if (bodyBytes <= RequestStalls.SMALL_BODY_BYTES) {
+    if (bodyBytes <= BucketAvailability.SMALL_BODY_BYTES) {
       steps.add(Kind.GET);
     }
     new Run(steps, callback).writeKey(bodyBytes);
@@ -61,10 +62,7 @@ final class BucketProbe {
   private final class Run {
     private final Bucket bucket = context.probeBucket();
     private final String key =
-        RequestStalls.PROBE_PREFIX
-            + context.localPeer().diskId()
-            + "/"
-            + startedCount++ % KEY_COUNT;
+        "probe/" + context.localPeer().diskId() + "/" + startedCount++ % KEY_COUNT;
     private final Set<Kind> steps;
     private final Consumer<Result> callback;
     private Result result = Result.PASSED;
@@ -80,25 +78,24 @@ final class BucketProbe {
         return;
       }
       var memory = new Reservation(context.memory().getBudget(), MemoryPurpose.LOG);
-      memory.resizeTo(Math.max(0, bodyBytes - RequestStalls.SMALL_BODY_BYTES));
+      memory.resizeTo(Math.max(0, bodyBytes - BucketAvailability.SMALL_BODY_BYTES));
       ConditionalWriter.createOnce(
           bucket,
           key,
           new byte[bodyBytes],
-          answer -> {
-            memory.release();
-            if (answer instanceof Bucket.Stored) {
-              // An idle node writes only its lease, and would refuse lookups if only that fails.
-              context.leaseBucket().getWriteProgress().recordProbeSuccess(context.getNowNanos());
-            }
-            result = answer instanceof Bucket.Rejected ? Result.REJECTED : result;
-            continueAfter(answer, this::readKey);
-          });
+          observe(
+              Kind.PUT,
+              bodyBytes,
+              answer -> {
+                memory.release();
+                result = answer instanceof Bucket.Rejected ? Result.REJECTED : result;
+                continueAfter(answer, this::readKey);
+              }));
     }
 
     private void readKey() {
       if (steps.contains(Kind.GET)) {
-        bucket.get(key, answer -> continueAfter(answer, this::listKey));
+        bucket.get(key, observe(Kind.GET, 0, answer -> continueAfter(answer, this::listKey)));
       } else {
         listKey();
       }
@@ -106,7 +103,8 @@ final class BucketProbe {
 
     private void listKey() {
       if (steps.contains(Kind.LIST)) {
-        bucket.list(key, "", answer -> continueAfter(answer, this::deleteKey));
+        bucket.list(
+            key, "", observe(Kind.LIST, 0, answer -> continueAfter(answer, this::deleteKey)));
       } else {
         deleteKey();
       }
@@ -114,7 +112,7 @@ final class BucketProbe {
 
     private void deleteKey() {
       if (steps.contains(Kind.DELETE)) {
-        bucket.delete(key, this::handleDeletion);
+        bucket.delete(key, observe(Kind.DELETE, 0, this::handleDeletion));
       } else {
         callback.accept(result);
       }
@@ -124,12 +122,22 @@ final class BucketProbe {
     private void handleDeletion(Bucket.DeleteResult answer) {
       if (answer instanceof Bucket.Failure failure) {
         if (result == Result.PASSED && steps.contains(Kind.PUT) && failure.isThrottled()) {
-          context.scheduler().schedule(KEY_WRITE_INTERVAL_NANOS, () -> bucket.delete(key, _ -> {}));
+          context
+              .scheduler()
+              .schedule(
+                  KEY_WRITE_INTERVAL_NANOS,
+                  () -> bucket.delete(key, observe(Kind.DELETE, 0, _ -> {})));
         } else {
           result = Result.FAILED;
         }
       }
       callback.accept(result);
+    }
+
+    private <T> Consumer<T> observe(Kind kind, int uploadBytes, Consumer<T> onAnswer) {
+      return context
+          .getBucketAvailability()
+          .observeRequest(context.scheduler(), Source.PROBE, kind, key, uploadBytes, onAnswer);
     }
 
     /** A write that has failed may have been applied, so every run ends with its deletion. */

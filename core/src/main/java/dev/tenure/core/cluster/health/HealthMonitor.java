@@ -60,7 +60,7 @@ public final class HealthMonitor {
   private final ClusterContext context;
   private final LeaseDirectory leases;
   private final PeerProbe peers;
-  private final BucketHealth bucket;
+  private final BucketFaultLocator bucket;
   private final MajorityBeacon beacon;
   private final Consumer<Member> onPeerResigned;
   private @Nullable Impairment impairment;
@@ -94,7 +94,7 @@ public final class HealthMonitor {
     this.onPeerResigned = onPeerResigned;
     this.peers =
         new PeerProbe(context, membership, detector, this::createReport, this::handleReport);
-    this.bucket = new BucketHealth(context);
+    this.bucket = new BucketFaultLocator(context);
     this.beacon = new MajorityBeacon(context, () -> majoritySeenTick = tickCount);
   }
 
@@ -211,7 +211,7 @@ public final class HealthMonitor {
 
   private boolean isCutOff() {
     long silenceNanos =
-        context.getNowNanos() - context.leaseBucket().getReadProgress().getLastSuccessNanos();
+        context.getBucketAvailability().reads.getSilenceNanos(context.getNowNanos());
     long beaconTicks =
         Math.min(beacon.getReadingTicks(), Math.ceilDiv(silenceNanos, ClusterContext.TICK_NANOS));
     long bucketTicks = Math.max(beaconTicks, bucket.getStalledTicks());

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param isSuspected whether several peers report that of the sender, which asks all to measure
  * @param impairment null unless the sender has withdrawn
  * @param resigned an incarnation that the sender has ended, and that the receiver should revoke
- * @param requestedProbeBytes the body size for the sender's stall (see {@link BucketHealth}), or 0
+ * @param requestedProbeBytes the body size for the sender's stall (see {@link BucketFaultLocator}),
+ *     or 0
  * @param passedProbeCount the number of bucket probes that the sender has passed
  * @param passedProbeBytes the largest body that it has passed with since it was asked
  */

@@ -323,7 +323,7 @@ public final class LoadBalancer {
     Stream<LoadReport> uneven =
         Stream.concat(filling.stream(), Stream.of(report).filter(_ -> fillState.hasExcess()));
     // No object can follow its sockets then, and a pause (R3) would interrupt their moves.
-    boolean isOutage = context.leaseBucket().getWriteProgress().isOutage();
+    boolean isOutage = context.getBucketAvailability().writes.hasOutage();
     SweepSchedule.Slice slice =
         sweeps.advance(
             uneven.map(LoadReport::incarnation).collect(Collectors.toSet()),

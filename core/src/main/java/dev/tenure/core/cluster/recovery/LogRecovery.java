@@ -113,7 +113,7 @@ final class LogRecovery implements Cancellable {
   /** A standby that repeats a backlog's uploads would overload a store that has just returned. */
   private boolean mayOutageHaveEnded() {
     return hasBacklog()
-        && !cluster.recoveryBucket().getWriteProgress().isOutage()
+        && !cluster.getBucketAvailability().writes.hasOutage()
         && cluster.getNowNanos() - startNanos < READ_OUTAGE_GRACE_NANOS;
   }
 

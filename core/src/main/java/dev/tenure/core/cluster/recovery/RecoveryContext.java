@@ -35,8 +35,7 @@ public record RecoveryContext(
   private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryContext.class);
 
   boolean isInOutage() {
-    return cluster.recoveryBucket().getWriteProgress().isOutage()
-        || cluster.recoveryBucket().getReadProgress().isOutage();
+    return cluster.getBucketAvailability().hasOutage();
   }
 
   /** Returns the last known end of a closed log. An operator lowers it to a damaged segment. */

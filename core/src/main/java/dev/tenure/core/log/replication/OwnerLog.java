@@ -271,7 +271,7 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
       lastLeaseFailureNanos = context.getNowNanos();
     }
     isBucketFailing =
-        context.segmentBucket().getWriteProgress().isOutage()
+        context.getBucketAvailability().writes.hasOutage()
             || isLeaseFailing
             || (isUploadStalled() && isFailing(context.segmentBucket()));
     capacity.updateLimits(
@@ -333,7 +333,7 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
 
   /** A write that is in no segment is lost with its disks, so segments precede checkpoints. */
   public boolean defersCheckpoints() {
-    return context.segmentBucket().getWriteProgress().isOutage()
+    return context.getBucketAvailability().writes.hasOutage()
         || (uploader.hasBacklog() && !isUploadStalled() && !capacity.isNearlyFull());
   }
 

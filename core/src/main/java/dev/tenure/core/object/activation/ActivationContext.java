@@ -21,7 +21,6 @@ import java.time.Duration;
 public record ActivationContext<R extends ResidentObject>(
     Ownership<R> ownership,
     ActivationQueue queue,
-    LookupProgress progress,
     OwnerSearch ownerSearch,
     Inheritances inheritances,
     ExpiringMap<ObjectId, IncomingMove> incomingMoves,
@@ -46,7 +45,6 @@ public record ActivationContext<R extends ResidentObject>(
     return new ActivationContext<>(
         ownership,
         queue,
-        new LookupProgress(host.scheduler(), bucket, queue),
         new OwnerSearch(host),
         new Inheritances(host, ownership::isAccepting),
         new ExpiringMap<>(host.scheduler(), OFFER_LIFETIME, move -> move.getMemory().close()),

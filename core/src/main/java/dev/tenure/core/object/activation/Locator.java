@@ -1,6 +1,7 @@
 package dev.tenure.core.object.activation;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.core.bucket.BucketAvailability.Level;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.Priority;
 import dev.tenure.core.cluster.ClusterIdentity;
@@ -181,9 +182,9 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
    */
   void probeFailingReads() {
     long nowNanos = host.scheduler().getMonotonicNanos();
-    if (nowNanos - lastProbeNanos >= LookupProgress.SEARCH_DELAY_NANOS
-        && bucket.getReadProgress().isFailing()
-        && !bucket.getWriteProgress().isOutage()) {
+    if (nowNanos - lastProbeNanos >= Lookup.SEARCH_DELAY_NANOS
+        && bucket.getAvailability().reads.getLevel(nowNanos).isAtLeast(Level.FAILING)
+        && !bucket.getAvailability().writes.hasOutage()) {
       lastProbeNanos = nowNanos;
       readProbe.cancel();
       readProbe = bucket.withPriority(Priority.URGENT).get(ClusterIdentity.KEY, _ -> {});

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.core.bucket.BucketAvailability;
+import dev.tenure.core.bucket.BucketAvailability.Level;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.Priority;
 import dev.tenure.core.model.Member;
@@ -38,6 +40,12 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: the event loop.
  */
 final class Lookup<R extends ResidentObject> {
+  /** Far above the 99th percentile of a GET, so that peers are asked only if the bucket fails. */
+  static final long SEARCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  /** The same while the bucket is congested, or while reads of other keys succeed. */
+  private static final long BUSY_SEARCH_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   /** A lookup that an outage has interrupted waits for this long in all before it is refused. */
   private static final long OUTAGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -59,7 +67,7 @@ final class Lookup<R extends ResidentObject> {
   final Set<Locator<R>.Waiter> waiters = new LinkedHashSet<>();
   private final Locator<R> locator;
   private final HostContext<R> host;
-  private final LookupProgress progress;
+  private final BucketAvailability availability;
   private final long startNanos;
   private long lastArrivalNanos;
 
@@ -76,7 +84,7 @@ final class Lookup<R extends ResidentObject> {
     this.locator = locator;
     this.context = context;
     this.host = context.ownership().getHost();
-    this.progress = context.progress();
+    this.availability = host.node().objectBucket().getAvailability();
     this.id = id;
     this.key = ObjectKey.of(id);
     this.placement =
@@ -121,7 +129,7 @@ final class Lookup<R extends ResidentObject> {
     Location<R> answer = findAnswerWithoutHead();
     if (answer != null) {
       complete(answer);
-    } else if (knownHead == null && progress.isBucketUnusable()) {
+    } else if (knownHead == null && isBucketUnusable()) {
       host.recordEvent("lookup_without_bucket");
       if (!context.ownerSearch().findOwner(id, this::completeOrRestart)) {
         complete(refuseInOutage());
@@ -194,10 +202,7 @@ final class Lookup<R extends ResidentObject> {
       }
       // Heads are readable in an outage of writes, but a lost owner cannot be revoked.
       case Remote<R>(Member owner, boolean _) ->
-          complete(
-              placement.isUnreachable(owner) && progress.isInOutage()
-                  ? refuseInOutage()
-                  : location);
+          complete(placement.isUnreachable(owner) && isInOutage() ? refuseInOutage() : location);
       case Failed<R>(HostError error) when error.hasCode(ErrorCode.CORRUPT_DATA) ->
           handleDamage(location, wasSearching);
       // A state can be larger than its head shows. This node now knows, and passes requests on.
@@ -244,7 +249,7 @@ final class Lookup<R extends ResidentObject> {
       return placement.mayFollowHandover(target) ? recent : null;
     }
     // Without the bucket, the placement target may have failed unnoticed, and could claim nothing.
-    return recent != null || progress.isInOutage() ? recent : placement.selectFirstHop();
+    return recent != null || isInOutage() ? recent : placement.selectFirstHop();
   }
 
   private void scheduleSearch() {
@@ -255,7 +260,7 @@ final class Lookup<R extends ResidentObject> {
           checkFailingHeadRead();
           locator.probeFailingReads();
         };
-    searchTimer = host.scheduler().schedule(LookupProgress.SEARCH_DELAY_NANOS, check);
+    searchTimer = host.scheduler().schedule(SEARCH_DELAY_NANOS, check);
   }
 
   /** The reads of a few keys that fail must not exclude those of all other objects. */
@@ -280,7 +285,7 @@ final class Lookup<R extends ResidentObject> {
 
   /** The activation or the release continues after its waiters have an answer. */
   private void answerIfStalled() {
-    if (waiters.isEmpty() || !progress.needsSearch(ticket)) {
+    if (waiters.isEmpty() || !needsSearch()) {
       return;
     }
     Consumer<Optional<Member>> answer =
@@ -289,7 +294,7 @@ final class Lookup<R extends ResidentObject> {
             answerWaiters(new Remote<>(owner.get(), true));
           } else if (!waiters.isEmpty()
               && host.scheduler().getMonotonicNanos() - startNanos >= OUTAGE_DELAY_NANOS
-              && progress.isInOutage()) {
+              && isInOutage()) {
             answerWaiters(refuseInOutage());
           }
         };
@@ -300,10 +305,39 @@ final class Lookup<R extends ResidentObject> {
     }
   }
 
+  /** A search calls every peer, so it must not follow from a bucket that is only busy. */
+  private boolean needsSearch() {
+    if (availability.reads.hasOutage() || isInOutage()) {
+      return true;
+    }
+    long delayNanos = ticket.getReadDelayNanos();
+    long stalledNanos =
+        Math.min(
+            delayNanos, availability.reads.getSilenceNanos(host.scheduler().getMonotonicNanos()));
+    return host.node().objectBucket().isCongested()
+        ? stalledNanos >= BUSY_SEARCH_DELAY_NANOS
+        : stalledNanos >= SEARCH_DELAY_NANOS || delayNanos >= BUSY_SEARCH_DELAY_NANOS;
+  }
+
+  private boolean isInOutage() {
+    return availability.hasConfirmedOutage(host.scheduler().getMonotonicNanos());
+  }
+
+  /**
+   * New lookups would pile up until they exclude those of running objects. No regular read ends an
+   * outage of reads, so a few lookups still try.
+   */
+  private boolean isBucketUnusable() {
+    long nowNanos = host.scheduler().getMonotonicNanos();
+    return availability.writes.getLevel(nowNanos) == Level.LONG_OUTAGE
+        || (availability.reads.getLevel(nowNanos) == Level.LONG_OUTAGE
+            && context.queue().hasWaitingHeadReads());
+  }
+
   private void completeOrRestart(Optional<Member> owner) {
     if (owner.isPresent()) {
       complete(new Remote<>(owner.get(), true));
-    } else if (progress.isInOutage()) {
+    } else if (isInOutage()) {
       complete(refuseInOutage());
     } else {
       start(null);

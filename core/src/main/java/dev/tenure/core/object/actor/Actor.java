@@ -513,7 +513,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
       return;
     }
     if (owned.getLog().isBucketFailing()
-        && host.getContext().objectBucket().getReadProgress().isOutage()) {
+        && host.getContext().objectBucket().getAvailability().reads.hasOutage()) {
       String message =
           "the last position of this request is older than the epoch table of %s, and cannot be checked until the bucket works again"
               .formatted(owned.getId());

@@ -1,10 +1,10 @@
 package dev.tenure.core.cluster.health;
 
-import static dev.tenure.core.bucket.RequestStalls.SMALL_BODY_BYTES;
+import static dev.tenure.core.bucket.BucketAvailability.SMALL_BODY_BYTES;
 
-import dev.tenure.core.bucket.RequestStalls;
-import dev.tenure.core.bucket.RequestStalls.Kind;
-import dev.tenure.core.bucket.RequestStalls.Stall;
+import dev.tenure.core.bucket.BucketAvailability;
+import dev.tenure.core.bucket.BucketAvailability.Kind;
+import dev.tenure.core.bucket.BucketAvailability.Stall;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.health.BucketProbe.Result;
 import dev.tenure.core.model.Peer;
@@ -17,15 +17,15 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a fault of this node's access to the bucket from one of the bucket. While one of its {@link
- * RequestStalls} lasts, it probes that kind of request, and asks its peers to probe all kinds. An
- * idle peer would otherwise prove nothing, and an idle node not its own repair.
+ * Tells a fault of this node's access to the bucket from one of the bucket. While a {@link Stall}
+ * lasts, it probes that kind of request, and asks its peers to probe all kinds. An idle peer would
+ * otherwise prove nothing, and an idle node not its own repair.
  *
  * <p>Invariants: any answer to a request of the stalled kind and size, real or not, discards the
  * evidence against this node. A node that is stalled itself does not probe for its peers. Thread:
  * the log's loop.
  */
-final class BucketHealth {
+final class BucketFaultLocator {
   private static final int INTERVAL_TICKS = 10;
   private static final int LARGE_INTERVAL_TICKS = 100;
 
@@ -103,7 +103,7 @@ final class BucketHealth {
   }
 
   private final ClusterContext context;
-  private final RequestStalls requests;
+  private final BucketAvailability availability;
   private final BucketProbe probe;
   private final Map<Stall, TrackedStall> stalls = new LinkedHashMap<>();
 
@@ -133,9 +133,9 @@ final class BucketHealth {
   private long failingSinceTick = -MAX_LEAD_TICKS;
   private long steadyTick;
 
-  BucketHealth(ClusterContext context) {
+  BucketFaultLocator(ClusterContext context) {
     this.context = context;
-    this.requests = context.bucketGuard().getRequestStalls();
+    this.availability = context.getBucketAvailability();
     this.probe = new BucketProbe(context);
   }
 
@@ -145,7 +145,7 @@ final class BucketHealth {
    */
   void tick(long requestedBytes, int repairBytes) {
     tickCount++;
-    List<Stall> current = requests.listStalls();
+    List<Stall> current = availability.listStalls();
     if (stalls.keySet().retainAll(current)) {
       // The end of one stall is the first sign of the end of an outage.
       stalls.values().forEach(TrackedStall::shortenInterval);
@@ -247,7 +247,7 @@ final class BucketHealth {
             result -> {
               if (result != Result.FAILED) {
                 // A probe can be smaller than the stalled request, or meet a conflict.
-                requests.dismissStall(tracked.stall);
+                availability.dismissStall(tracked.stall);
                 nextStallTick = tickCount + INTERVAL_TICKS;
               }
             }));
@@ -256,7 +256,7 @@ final class BucketHealth {
   /** One large body suffices, and an overloaded bucket gets none. */
   private void startPass(int requiredBytes) {
     int bodyBytes =
-        requiredBytes <= passedBytes || requests.hasRecentFailure(context.getNowNanos())
+        requiredBytes <= passedBytes || availability.hasRecentFailure(context.getNowNanos())
             ? Math.min(requiredBytes, SMALL_BODY_BYTES)
             : requiredBytes;
     isPassRunning = true;
