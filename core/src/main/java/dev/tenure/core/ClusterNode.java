@@ -22,6 +22,8 @@ import dev.tenure.core.cluster.recovery.RecoveryContext;
 import dev.tenure.core.cluster.recovery.RecoveryCoordinator;
 import dev.tenure.core.cluster.recovery.SegmentSweeper;
 import dev.tenure.core.cluster.recovery.StartupWindow;
+import dev.tenure.core.cluster.replication.Follower;
+import dev.tenure.core.cluster.replication.OwnerLog;
 import dev.tenure.core.cluster.startup.FormatGate;
 import dev.tenure.core.cluster.startup.StartPhase;
 import dev.tenure.core.log.LogPoint;
@@ -29,8 +31,6 @@ import dev.tenure.core.log.TailPage;
 import dev.tenure.core.log.journal.CopyStore;
 import dev.tenure.core.log.journal.JournalLoader;
 import dev.tenure.core.log.journal.LogCopy;
-import dev.tenure.core.log.replication.Follower;
-import dev.tenure.core.log.replication.OwnerLog;
 import dev.tenure.core.model.FormerMember;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
@@ -119,7 +119,7 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
     var guard = new DuplicateDiskGuard(context, network, journalDisk.isFileCopy(), onRefused);
     guard.listPredecessors();
     CopyStore.load(
-        context,
+        context.createJournalContext(),
         journal,
         () -> shards.notifyListeners(ClusterListener::handleDiskFull),
         copies -> {

@@ -3,7 +3,7 @@ package dev.tenure.core;
 import dev.tenure.core.cluster.health.HealthMonitor;
 import dev.tenure.core.cluster.health.Impairment;
 import dev.tenure.core.cluster.recovery.RecoveryStatus;
-import dev.tenure.core.log.replication.LogStatus;
+import dev.tenure.core.cluster.replication.LogStatus;
 import dev.tenure.core.model.IncarnationId;
 import java.util.List;
 import java.util.UUID;

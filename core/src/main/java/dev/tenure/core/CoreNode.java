@@ -134,7 +134,7 @@ public final class CoreNode {
    *     lacks; it must end this process
    */
   public void start(Consumer<String> onRefused) {
-    start(JournalLoader.start(context.config(), ports), onRefused);
+    start(JournalLoader.start(context.config().createJournalConfig(), ports), onRefused);
   }
 
   /** The same, for a caller that has begun to read the {@code journal}. */

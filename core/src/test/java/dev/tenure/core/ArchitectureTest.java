@@ -1,5 +1,8 @@
 package dev.tenure.core;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -9,6 +12,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import dev.tenure.core.object.turn.Work;
 import dev.tenure.core.port.Turn;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
@@ -18,6 +22,29 @@ class ArchitectureTest {
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
           .importPackages("dev.tenure.core");
+
+  /**
+   * From the top. A layer depends only on the ones after it, and on the packages without a layer.
+   */
+  private static final List<String> LAYERS =
+      List.of("shard", "object", "session", "storage", "cluster", "log");
+
+  @Test
+  void hasNoUpwardDependency() {
+    for (int index = 0; index < LAYERS.size(); index++) {
+      String[] allowed =
+          LAYERS.subList(0, index + 1).stream()
+              .map(layer -> "dev.tenure.core." + layer + "..")
+              .toArray(String[]::new);
+      classes()
+          .that()
+          .resideInAPackage(allowed[index])
+          .should()
+          .onlyHaveDependentClassesThat(
+              resideInAnyPackage(allowed).or(resideInAPackage("dev.tenure.core")))
+          .check(CORE);
+    }
+  }
 
   @Test
   void usesNoSocketsOrFiles() {

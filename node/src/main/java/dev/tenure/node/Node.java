@@ -109,7 +109,8 @@ public final class Node implements AdminBackend {
     adapters = Adapters.open(config);
     timeline.recordPhaseEnd("adapters");
     ClusterConfig logConfig = createCoreConfig("").cluster();
-    journal = callOnLoop(() -> JournalLoader.start(logConfig, adapters.ports()));
+    journal =
+        callOnLoop(() -> JournalLoader.start(logConfig.createJournalConfig(), adapters.ports()));
     hints = SocketHints.load(adapters.dataDirectory().getSocketHintPath()).orElse(null);
     takeover =
         hints == null || !hints.hasLocalObjects()

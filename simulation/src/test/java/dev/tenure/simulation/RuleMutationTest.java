@@ -55,7 +55,7 @@ class RuleMutationTest {
             "recoversAcknowledgedWriteAfterOwnerLosesItsDiskDuringBucketOutage",
             "P1:",
             new Patch(
-                "log.replication.Ensemble",
+                "cluster.replication.Ensemble",
                 "Math.min(value, getValue.applyAsLong(other))",
                 "Math.max(value, getValue.applyAsLong(other))")),
         new Mutation(
@@ -73,7 +73,7 @@ class RuleMutationTest {
             "replacedOwnerAnswersNoRead",
             "P2:",
             new Patch(
-                "log.replication.OwnerLog",
+                "cluster.replication.OwnerLog",
                 "Math.min(startedBarrier, ensemble.getQuorumBarrier())",
                 "startedBarrier")),
         new Mutation(
@@ -118,7 +118,7 @@ class RuleMutationTest {
             "keepsDeadFollowerInTheEnsembleUntilItsWritesAreUploaded",
             "P1:",
             new Patch(
-                "log.replication.Ensemble",
+                "cluster.replication.Ensemble",
                 "hasTargetReached(committedEnd, commitMark, uploadedEnd)",
                 "true")),
         new Mutation(
@@ -126,14 +126,14 @@ class RuleMutationTest {
             suite,
             "oldEnsembleAloneCommitsNothingWhileAChangeIsUnresolved",
             "P1:",
-            new Patch("log.replication.Ensemble", "return isJoint() ?", "return false ?")),
+            new Patch("cluster.replication.Ensemble", "return isJoint() ?", "return false ?")),
         new Mutation(
             "R7: a later process continues its predecessor's copy",
             suite,
             "restartedFollowerConfirmsNoBarrierOfItsPredecessor",
             "P2:",
             new Patch(
-                "log.replication.Follower",
+                "cluster.replication.Follower",
                 "FollowedLog log = logs.get(append.incarnation());",
                 """
                 copies.getCopies(append.incarnation()).forEach(copy ->
@@ -141,19 +141,19 @@ class RuleMutationTest {
                 FollowedLog log = logs.get(append.incarnation());\
                 """),
             new Patch(
-                "log.replication.OwnerLog",
+                "cluster.replication.OwnerLog",
                 "this.leases = leases;",
                 "this.leases = leases; this.members = membership;"),
             new Patch(
-                "log.replication.OwnerLog",
+                "cluster.replication.OwnerLog",
                 "private final CopyStore copies;",
                 "private final CopyStore copies; private final Membership members;"),
             new Patch(
-                "log.replication.OwnerLog",
+                "cluster.replication.OwnerLog",
                 "Address.ofLog(remote.getPeer())",
                 "Address.ofLog(members.findCurrentProcess(remote.getPeer()))"),
             new Patch(
-                "log.replication.OwnerLog",
+                "cluster.replication.OwnerLog",
                 "processId().equals(sender.processId())",
                 "diskId().equals(sender.diskId())")));
   }
@@ -193,14 +193,17 @@ class RuleMutationTest {
             DiskDamageScenarioTest.class,
             "returningDiskDeclaresAndSalvagesItsLastWriteAfterARollback",
             "P4:",
-            new Patch("log.replication.OwnerLog", "Math.min(commitMark, provenEnd)", "commitMark")),
+            new Patch(
+                "cluster.replication.OwnerLog", "Math.min(commitMark, provenEnd)", "commitMark")),
         new Mutation(
             "R1: the owner offers a mark that its disk has not reached",
             DiskDamageScenarioTest.class,
             "writeThatOnlyOneFollowerSyncedDeclaresNoLoss",
             "P4: loss declared within the fault budget",
             new Patch(
-                "log.replication.Ensemble", "local.getSyncedEnd()", "local.copy().getEndOffset()")),
+                "cluster.replication.Ensemble",
+                "local.getSyncedEnd()",
+                "local.copy().getEndOffset()")),
         new Mutation(
             "R9: the drain deletes the fence",
             suite,

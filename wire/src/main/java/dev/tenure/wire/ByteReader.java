@@ -89,6 +89,15 @@ public final class ByteReader {
     return (int) length;
   }
 
+  /** Reads a varint that fits in 31 bits. */
+  public int readCount() {
+    long count = readVarint();
+    if (count > Integer.MAX_VALUE) {
+      throw new MalformedDataException("count " + count + " does not fit in 31 bits");
+    }
+    return (int) count;
+  }
+
   public byte[] readRaw(int length) {
     int start = skip(length);
     return Arrays.copyOfRange(buffer, start, start + length);

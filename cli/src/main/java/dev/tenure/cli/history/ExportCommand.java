@@ -8,7 +8,7 @@ import dev.tenure.cli.common.Output;
 import dev.tenure.cli.scan.ConsistentCut;
 import dev.tenure.cli.scan.MemoryBudget;
 import dev.tenure.cli.scan.ObjectScan;
-import dev.tenure.core.log.segment.SegmentReader;
+import dev.tenure.core.cluster.recovery.SegmentReader;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
 import dev.tenure.core.storage.history.Claim;

@@ -3,7 +3,7 @@ package dev.tenure.cli.history;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.scan.ObjectScan;
 import dev.tenure.cli.scan.Workers;
-import dev.tenure.core.log.segment.SegmentReader;
+import dev.tenure.core.cluster.recovery.SegmentReader;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.Head;

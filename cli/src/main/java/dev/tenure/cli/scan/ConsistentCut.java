@@ -7,7 +7,7 @@ import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.lease.Lease;
-import dev.tenure.core.log.segment.SegmentReader;
+import dev.tenure.core.cluster.recovery.SegmentReader;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.BucketHistories;

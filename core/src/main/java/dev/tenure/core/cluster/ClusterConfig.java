@@ -1,5 +1,6 @@
 package dev.tenure.core.cluster;
 
+import dev.tenure.core.log.journal.JournalConfig;
 import dev.tenure.wire.SupportedVersions;
 import java.time.Duration;
 
@@ -121,6 +122,15 @@ public record ClusterConfig(
   /** Returns the memory for the copies of other logs. */
   public long getFollowedLogBytes() {
     return 2 * heapLogBytes;
+  }
+
+  public JournalConfig createJournalConfig() {
+    return new JournalConfig(
+        journalFileBytes,
+        getCachedLogBytes(),
+        heapLogBytes,
+        targetLogAge.toNanos(),
+        getRevocationNanos());
   }
 
   /** Returns the memory for the entries of all copies. */

@@ -2,6 +2,7 @@ package dev.tenure.core.cluster;
 
 import dev.tenure.core.bucket.BucketAvailability;
 import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.log.journal.JournalContext;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.peer.Messenger;
@@ -51,6 +52,11 @@ public record ClusterContext(
     return (int)
         Math.min(
             config.maxSegmentBytes(), memory.getBudget().getLimitBytes() / SEGMENT_BUDGET_DIVISOR);
+  }
+
+  public JournalContext createJournalContext() {
+    return new JournalContext(
+        config.createJournalConfig(), scheduler, random, events, indexDisk, memory);
   }
 
   public BucketAvailability getBucketAvailability() {

@@ -1,7 +1,7 @@
 package dev.tenure.core.shard;
 
+import dev.tenure.core.cluster.replication.OwnerLog;
 import dev.tenure.core.log.LogEntry;
-import dev.tenure.core.log.replication.OwnerLog;
 import dev.tenure.core.port.Scheduler;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.collections.LongArrayQueue;

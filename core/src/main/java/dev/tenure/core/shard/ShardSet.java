@@ -5,7 +5,7 @@ import dev.tenure.core.cluster.ClusterListener;
 import dev.tenure.core.cluster.DrainControl;
 import dev.tenure.core.cluster.InheritanceActivity;
 import dev.tenure.core.cluster.LogConsumer;
-import dev.tenure.core.log.replication.OwnerLog;
+import dev.tenure.core.cluster.replication.OwnerLog;
 import dev.tenure.core.model.FormerMember;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;

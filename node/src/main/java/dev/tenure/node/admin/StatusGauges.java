@@ -3,7 +3,7 @@ package dev.tenure.node.admin;
 import dev.tenure.core.ClusterStatus;
 import dev.tenure.core.cluster.placement.PlacementStatus;
 import dev.tenure.core.cluster.recovery.RecoveryStatus;
-import dev.tenure.core.log.replication.LogStatus;
+import dev.tenure.core.cluster.replication.LogStatus;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.object.actor.ActorHost;

@@ -3,8 +3,8 @@ package dev.tenure.node.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.bucket.Json;
+import dev.tenure.core.cluster.replication.LogStatus;
 import dev.tenure.core.log.journal.DiskForecast;
-import dev.tenure.core.log.replication.LogStatus;
 import dev.tenure.core.model.IncarnationId;
 import java.util.List;
 import java.util.Map;

@@ -3,7 +3,7 @@ package dev.tenure.simulation.fault;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.recovery.AbandonedDisks;
-import dev.tenure.core.log.replication.LogStatus;
+import dev.tenure.core.cluster.replication.LogStatus;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.simulation.check.Checker;
 import dev.tenure.simulation.fleet.DataDirectory;

@@ -2,7 +2,7 @@ package dev.tenure.simulation.fleet;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.CoreNode;
-import dev.tenure.core.log.replication.LogStatus;
+import dev.tenure.core.cluster.replication.LogStatus;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.session.endpoint.Invocation;

@@ -145,18 +145,14 @@ public class HeadWitnessTest extends DamageFixture {
     assertThat(presentPosition(lost)).isEqualTo(409);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void createsObjectsBesideANodeThatStaysCutOff(boolean isEarlierRelease) {
+  @Test
+  void createsObjectsBesideANodeThatStaysCutOff() {
     SimulatedNode gateway = objects.fleet.getNodes().getFirst();
     List<Integer> isolated = List.of(objects.fleet.getNodes().getLast().getIndex());
     List<Integer> others = List.of(0, 1);
     objects.fleet.getNetwork().blockLinks(isolated, others);
     objects.fleet.getNetwork().blockLinks(others, isolated);
     objects.runFor(Duration.ofSeconds(20));
-    if (isEarlierRelease) {
-      deleteKeys("permits/");
-    }
 
     var answers = objects.submit(gateway, FIRST, "POST", "put a 1", "key", null);
     objects.runFor(Duration.ofSeconds(1));

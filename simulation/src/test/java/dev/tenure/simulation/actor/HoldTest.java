@@ -4,7 +4,7 @@ import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Position;
-import dev.tenure.core.log.segment.SegmentReader;
+import dev.tenure.core.cluster.recovery.SegmentReader;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.storage.history.BucketHistories;

@@ -11,7 +11,7 @@ import dev.tenure.api.Principal;
 import dev.tenure.core.CoreConfig;
 import dev.tenure.core.cluster.ClusterConfig;
 import dev.tenure.core.cluster.ClusterIdentity;
-import dev.tenure.core.log.segment.SegmentReader;
+import dev.tenure.core.cluster.recovery.SegmentReader;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.actor.Actor;
 import dev.tenure.core.object.actor.Application;

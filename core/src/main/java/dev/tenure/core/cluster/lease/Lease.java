@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterConfig;
 import dev.tenure.core.log.LogPoint;
+import dev.tenure.core.log.journal.LogCopy;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.Peer;
@@ -58,9 +59,6 @@ public record Lease(
         @Nullable Succession succession) {
 
   public static final String PREFIX = "leases/";
-
-  /** The owner's own copy. It joins the ensemble whenever its marker is synced. */
-  public static final long OWNER_COPY_ID = 1;
 
   /** The size of a full ensemble. */
   public static final int MAX_COPY_COUNT = 3;
@@ -134,7 +132,7 @@ public record Lease(
 
   /** Whether the copy with {@code copyId} is in the ensemble, or may still join it. */
   public boolean dependsOn(long copyId) {
-    return (state == State.ACTIVE && (copyId > settledCopyId || copyId == OWNER_COPY_ID))
+    return (state == State.ACTIVE && (copyId > settledCopyId || copyId == LogCopy.OWNER_COPY_ID))
         || ensemble.stream().anyMatch(copy -> copy.copyId() == copyId);
   }
 

@@ -1,7 +1,6 @@
 package dev.tenure.core.cluster.placement;
 
 import dev.tenure.core.model.IncarnationId;
-import dev.tenure.core.storage.history.Fields;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import java.util.Map;
@@ -80,7 +79,7 @@ record LoadReport(
         reader.readBoolean(),
         reader.readVarint(),
         reader.readVarint(),
-        Fields.readCount(reader),
+        reader.readCount(),
         readSchemaVersions(reader),
         reader.hasRemaining() ? new Deployment(reader.readString(), reader.readLong()) : null);
   }
@@ -88,7 +87,7 @@ record LoadReport(
   private static Map<String, Integer> readSchemaVersions(ByteReader reader) {
     var versions = new TreeMap<String, Integer>();
     for (int remaining = reader.readLength(); remaining > 0; remaining--) {
-      versions.put(reader.readString(), Fields.readCount(reader));
+      versions.put(reader.readString(), reader.readCount());
     }
     return versions;
   }

@@ -1,6 +1,5 @@
 package dev.tenure.core.log.journal;
 
-import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.log.EntryWindow;
 import dev.tenure.core.memory.MemoryPurpose;
@@ -27,10 +26,10 @@ public final class CopyReader {
   /** The next entries of a copy: in {@code extent}, or in the heap if that is null. */
   private record Source(LogCopy copy, long startOffset, @Nullable Extent extent) {}
 
-  private final ClusterContext context;
+  private final JournalContext context;
   private final Disk disk;
 
-  CopyReader(ClusterContext context, Disk disk) {
+  CopyReader(JournalContext context, Disk disk) {
     this.context = context;
     this.disk = disk;
   }

@@ -1,6 +1,5 @@
 package dev.tenure.core.log.journal;
 
-import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.log.EntryWindow;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.memory.Reservation;
@@ -28,7 +27,7 @@ public final class CopyStore {
   /** A backlog leaves this much of the disk free, in journal files. */
   private static final int RESERVED_FILE_COUNT = 16;
 
-  private final ClusterContext context;
+  private final JournalContext context;
   private final Disk disk;
   private final CopyReader reader;
   private final List<LogCopy> copies;
@@ -39,7 +38,7 @@ public final class CopyStore {
   private final DiskForecast forecast = new DiskForecast();
 
   private CopyStore(
-      ClusterContext context, Disk disk, JournalLoader.Content content, Runnable onDiskFull) {
+      JournalContext context, Disk disk, JournalLoader.Content content, Runnable onDiskFull) {
     this.context = context;
     this.disk = disk;
     this.reader = new CopyReader(context, disk);
@@ -51,7 +50,7 @@ public final class CopyStore {
   }
 
   public static void load(
-      ClusterContext context,
+      JournalContext context,
       JournalLoader loader,
       Runnable onDiskFull,
       Consumer<CopyStore> onLoaded) {
@@ -159,7 +158,7 @@ public final class CopyStore {
    * sealed log is left alone: it does not grow, and its recovery may hold the entries.
    */
   public void evictEntries() {
-    long excessWeight = getWeight() - context.config().getCachedLogBytes();
+    long excessWeight = getWeight() - context.config().cachedBytes();
     if (excessWeight > 0) {
       context.events().recordEvent("log_copy_evicted");
       copies.stream()
@@ -195,6 +194,6 @@ public final class CopyStore {
   }
 
   private long getReservedDiskBytes() {
-    return (long) RESERVED_FILE_COUNT * context.config().journalFileBytes();
+    return (long) RESERVED_FILE_COUNT * context.config().fileBytes();
   }
 }

@@ -1,6 +1,5 @@
 package dev.tenure.core.log.journal;
 
-import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.log.EntryWindow;
 import dev.tenure.core.log.journal.JournalFormat.Item;
@@ -40,7 +39,7 @@ final class Journal {
 
   private record CopyItem(LogCopy copy, Item item, boolean relocated) {}
 
-  private final ClusterContext context;
+  private final JournalContext context;
   private final Disk disk;
   private final JournalFiles files;
   private final UnprovenCopies unprovenCopies;
@@ -71,7 +70,7 @@ final class Journal {
   private boolean failing;
 
   Journal(
-      ClusterContext context,
+      JournalContext context,
       Disk disk,
       JournalLoader.Content content,
       UnprovenCopies unprovenCopies,
@@ -120,7 +119,7 @@ final class Journal {
     if (!writing
         && current != null
         && hasCurrentEntries
-        && context.getNowNanos() - currentSinceNanos > context.config().targetLogAge().toNanos()) {
+        && context.getNowNanos() - currentSinceNanos > context.config().maxFileAgeNanos()) {
       retireCurrentFile();
       allCopies.get().stream().findAny().ifPresent(this::markDirty);
     }
@@ -209,7 +208,7 @@ final class Journal {
 
   /** Returns an upper bound of the items' size. */
   private int collectDirtyItems(List<CopyItem> items) {
-    int maxBytes = Math.min(MAX_WRITE_BYTES, context.config().journalFileBytes() / 2);
+    int maxBytes = Math.min(MAX_WRITE_BYTES, context.config().fileBytes() / 2);
     int byteCount = 0;
     for (LogCopy copy : dirtyCopies) {
       if (byteCount >= maxBytes) {
@@ -298,7 +297,7 @@ final class Journal {
         hasCurrentEntries |= !run.entries().isEmpty();
         if (run.getEndOffset() > Math.max(run.startOffset(), copy.getTrimmedOffset())
             && !copy.isDropped()) {
-          copy.getExtents().addRun(range, run, context.config().journalFileBytes());
+          copy.getExtents().addRun(range, run, context.config().fileBytes());
         }
         copy.recordSyncedCommitMark(copyItem.item().commitMark());
         if (copyItem.relocated()) {

@@ -1,6 +1,5 @@
 package dev.tenure.core.log.journal;
 
-import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.port.Disk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -27,7 +26,7 @@ final class JournalFiles {
 
   private record ObsoleteFile(JournalFile file, long sinceNanos) {}
 
-  private final ClusterContext context;
+  private final JournalContext context;
   private final Disk disk;
   private final Runnable onAllocated;
   private final Consumer<Disk.Failure<?>> onFailure;
@@ -40,7 +39,7 @@ final class JournalFiles {
   private boolean allocating;
 
   JournalFiles(
-      ClusterContext context,
+      JournalContext context,
       Disk disk,
       JournalLoader.Content content,
       Runnable onAllocated,
@@ -74,7 +73,7 @@ final class JournalFiles {
       return;
     }
     allocating = true;
-    int size = Journal.alignUp(Math.max(minBytes, context.config().journalFileBytes()));
+    int size = Journal.alignUp(Math.max(minBytes, context.config().fileBytes()));
     // The top bit keeps the first byte of a frame distinct from the zeros that fill a file.
     var file = new JournalFile(nextFileNumber++, context.random().nextLong() | Long.MIN_VALUE);
     ObsoleteFile reused = size == getStandardSize() ? reusableFiles.poll() : null;
@@ -103,7 +102,7 @@ final class JournalFiles {
   }
 
   private int getStandardSize() {
-    return Journal.alignUp(context.config().journalFileBytes());
+    return Journal.alignUp(context.config().fileBytes());
   }
 
   void retire(JournalFile file) {
@@ -123,7 +122,7 @@ final class JournalFiles {
   @Nullable Relocation planRelocation(List<LogCopy> copies) {
     long retainedBytes = copies.stream().mapToLong(LogCopy::getWeight).sum();
     long excessFileCount = (long) retiredFiles.size() - RETIRED_FILE_ALLOWANCE;
-    if (excessFileCount * context.config().journalFileBytes() <= 2 * retainedBytes) {
+    if (excessFileCount * context.config().fileBytes() <= 2 * retainedBytes) {
       return null;
     }
     Set<JournalFile> oldFiles = Set.copyOf(retiredFiles);
@@ -159,7 +158,7 @@ final class JournalFiles {
         deleteFile(file);
       }
     }
-    long oldestNanos = context.getNowNanos() - context.config().getRevocationNanos();
+    long oldestNanos = context.getNowNanos() - context.config().maxReuseAgeNanos();
     while (!reusableFiles.isEmpty() && reusableFiles.getFirst().sinceNanos() - oldestNanos < 0) {
       deleteFile(reusableFiles.remove().file());
     }

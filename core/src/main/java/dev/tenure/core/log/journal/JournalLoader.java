@@ -1,8 +1,5 @@
 package dev.tenure.core.log.journal;
 
-import dev.tenure.core.cluster.ClusterConfig;
-import dev.tenure.core.cluster.ClusterContext;
-import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.log.EntryWindow;
 import dev.tenure.core.log.journal.DecodedFile.CopyKey;
@@ -19,6 +16,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -70,7 +68,7 @@ public final class JournalLoader {
     }
   }
 
-  private final ClusterConfig config;
+  private final JournalConfig config;
   private final Scheduler scheduler;
   private final EventRecorder events;
   private final Disk disk;
@@ -96,7 +94,7 @@ public final class JournalLoader {
   private long cachedWeight;
   private boolean isCacheFull;
 
-  private JournalLoader(ClusterConfig config, Ports ports) {
+  private JournalLoader(JournalConfig config, Ports ports) {
     this.config = config;
     scheduler = ports.scheduler();
     events = ports.events();
@@ -104,7 +102,7 @@ public final class JournalLoader {
     indexDisk = new TimedDisk(scheduler, ports.indexDisk());
   }
 
-  public static JournalLoader start(ClusterConfig config, Ports ports) {
+  public static JournalLoader start(JournalConfig config, Ports ports) {
     var loader = new JournalLoader(config, ports);
     loader.listFiles();
     return loader;
@@ -129,7 +127,7 @@ public final class JournalLoader {
             case Disk.Success(List<String> names) -> loadFiles(names);
             case Disk.Failure<List<String>> failure -> {
               LOGGER.error("cannot list the journal, retrying: {}", failure.reason());
-              scheduler.schedule(10 * ClusterContext.TICK_NANOS, this::listFiles);
+              scheduler.schedule(TimeUnit.SECONDS.toNanos(1), this::listFiles);
             }
           }
         });
@@ -154,12 +152,12 @@ public final class JournalLoader {
   }
 
   private boolean fitsInHeap() {
-    return (long) files.size() * config.journalFileBytes() <= config.getCachedLogBytes();
+    return (long) files.size() * config.fileBytes() <= config.cachedBytes();
   }
 
   private void continueLoading() {
     long maxFileCount =
-        Math.clamp(config.heapLogBytes() / 2 / config.journalFileBytes(), 1, MAX_CONCURRENT_FILES);
+        Math.clamp(config.heapLogBytes() / 2 / config.fileBytes(), 1, MAX_CONCURRENT_FILES);
     while (nextFileIndex < files.size() && applySteps.size() < maxFileCount) {
       JournalFile file = files.get(nextFileIndex);
       byte[] rows = summary.get(file.getName());
@@ -197,7 +195,7 @@ public final class JournalLoader {
       return _ -> false;
     }
     return fitsInHeap() && nextFileIndex >= FOLLOWED_FILE_COUNT
-        ? copyId -> copyId == Lease.OWNER_COPY_ID
+        ? copyId -> copyId == LogCopy.OWNER_COPY_ID
         : _ -> true;
   }
 
@@ -228,7 +226,7 @@ public final class JournalLoader {
   /** Runs off the loop, and returns the step for the loop. */
   private Runnable decodeContent(JournalFile file, byte[] content, LongPredicate isCopyIdCached) {
     try {
-      var decoded = new DecodedFile(file, content, config.journalFileBytes(), isCopyIdCached);
+      var decoded = new DecodedFile(file, content, config.fileBytes(), isCopyIdCached);
       return () -> applyFile(file, decoded);
     } catch (MalformedDataException e) {
       return () ->
@@ -269,7 +267,7 @@ public final class JournalLoader {
 
   private void applyFile(JournalFile file, DecodedFile decoded) {
     readFiles.add(file);
-    isCacheFull |= cachedWeight + decoded.framesEnd > config.getCachedLogBytes();
+    isCacheFull |= cachedWeight + decoded.framesEnd > config.cachedBytes();
     if (decoded.framesEnd > 0) {
       markerFileNumber = Math.max(markerFileNumber, file.getNumber());
     }

@@ -1,7 +1,6 @@
 package dev.tenure.core.log.journal;
 
 import dev.tenure.core.bucket.Envelope;
-import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.port.Disk;
 import dev.tenure.core.port.TimedDisk;
@@ -37,12 +36,12 @@ final class JournalSummary {
 
   record Row(IncarnationId incarnation, long copyId, Extent extent) {}
 
-  private final ClusterContext context;
+  private final JournalContext context;
   private final Map<JournalFile, byte[]> encodedByFile = new LinkedHashMap<>();
   private int unwrittenCount;
   private boolean isWriting;
 
-  JournalSummary(ClusterContext context) {
+  JournalSummary(JournalContext context) {
     this.context = context;
   }
 

@@ -16,6 +16,9 @@ import java.util.stream.Stream;
  * the log's loop.
  */
 public final class LogCopy {
+  /** The owner's own copy. It joins the ensemble whenever its marker is synced. */
+  public static final long OWNER_COPY_ID = 1;
+
   private final IncarnationId incarnation;
   private final long copyId;
   private final ExtentIndex extents = new ExtentIndex();

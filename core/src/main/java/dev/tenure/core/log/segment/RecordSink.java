@@ -1,5 +1,6 @@
 package dev.tenure.core.log.segment;
 
+import dev.tenure.core.cluster.recovery.SegmentReader;
 import dev.tenure.core.model.ObjectKey;
 
 /** Gets the records of one log from a {@link SegmentReader}, in order. Thread: the event loop. */

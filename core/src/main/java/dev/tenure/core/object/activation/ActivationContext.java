@@ -6,10 +6,10 @@ import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.object.claim.HostContext;
 import dev.tenure.core.object.claim.Ownership;
 import dev.tenure.core.object.claim.ResidentObject;
-import dev.tenure.core.object.directory.ObjectDirectory;
 import dev.tenure.core.object.directory.OwnerSearch;
 import dev.tenure.core.object.directory.SchemaRefusals;
 import dev.tenure.core.port.ExpiringMap;
+import dev.tenure.core.session.endpoint.ObjectDirectory;
 import java.time.Duration;
 
 /**

@@ -78,7 +78,7 @@ sealed interface HandoverMessage {
       case 0 ->
           new Offer(
               id,
-              Fields.readCount(reader),
+              reader.readCount(),
               reader.readVarint(),
               reader.readVarint(),
               reader.readBoolean());

@@ -13,14 +13,14 @@ import dev.tenure.core.model.Pending;
 import dev.tenure.core.object.claim.ClaimedObject;
 import dev.tenure.core.object.claim.HostContext;
 import dev.tenure.core.object.claim.ResidentObject;
-import dev.tenure.core.object.directory.ObjectDirectory;
-import dev.tenure.core.object.directory.ObjectDirectory.Hints;
 import dev.tenure.core.object.directory.PlacementSelector;
 import dev.tenure.core.object.lifecycle.ObjectCommand.Failed;
 import dev.tenure.core.object.lifecycle.ObjectCommand.Result;
 import dev.tenure.core.peer.IndirectCaller;
 import dev.tenure.core.peer.Service;
 import dev.tenure.core.port.ExpiringMap;
+import dev.tenure.core.session.endpoint.ObjectDirectory;
+import dev.tenure.core.session.endpoint.ObjectDirectory.Hints;
 import dev.tenure.core.storage.history.Fields;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.ErrorCode;
@@ -88,7 +88,7 @@ final class CommandRouter<R extends ResidentObject> {
             (_, request, reply) ->
                 route(
                     Fields.readObjectId(request),
-                    Fields.readCount(request),
+                    request.readCount(),
                     ObjectCommand.read(request),
                     request.readLong(),
                     result -> reply.accept(CommandResults.encodeResult(result))));

@@ -2,10 +2,9 @@ package dev.tenure.core.session.routing;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.Member;
-import dev.tenure.core.object.claim.ResidentObject;
-import dev.tenure.core.object.directory.ObjectDirectory;
-import dev.tenure.core.object.directory.ObjectDirectory.Hints;
 import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.session.endpoint.ObjectDirectory;
+import dev.tenure.core.session.endpoint.ObjectDirectory.Hints;
 import dev.tenure.core.session.endpoint.ObjectEndpoint;
 import dev.tenure.wire.HostError;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +37,7 @@ interface EndpointDirectory {
   }
 
   /** The objects of the caller's own shard. */
-  record Local<R extends ResidentObject & ObjectEndpoint>(ObjectDirectory<R> directory)
+  record Local<R extends ObjectEndpoint>(ObjectDirectory<R> directory)
       implements EndpointDirectory {
     @Override
     public @Nullable ObjectEndpoint findResident(ObjectId objectId) {

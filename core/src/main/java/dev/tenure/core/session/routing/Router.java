@@ -7,12 +7,11 @@ import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.cluster.placement.SocketMover;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
-import dev.tenure.core.object.claim.ResidentObject;
-import dev.tenure.core.object.directory.ObjectDirectory;
 import dev.tenure.core.port.SlicedVisit;
 import dev.tenure.core.session.admission.AdmissionController;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
+import dev.tenure.core.session.endpoint.ObjectDirectory;
 import dev.tenure.core.session.endpoint.ObjectEndpoint;
 import dev.tenure.core.session.output.OutputStage;
 import dev.tenure.wire.ErrorCode;
@@ -58,7 +57,7 @@ public final class Router {
   private final InvocationTable invocations;
 
   /** Registers with the messenger and the cluster, which must not have started yet. */
-  public <R extends ResidentObject & ObjectEndpoint> Router(
+  public <R extends ObjectEndpoint> Router(
       NodeContext node,
       RoutingConfig config,
       ObjectDirectory<R> directory,

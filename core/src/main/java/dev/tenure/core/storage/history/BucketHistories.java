@@ -4,7 +4,7 @@ import static dev.tenure.core.storage.history.HistoryResult.chain;
 import static java.util.Objects.requireNonNull;
 
 import dev.tenure.api.Position;
-import dev.tenure.core.log.segment.SegmentReader;
+import dev.tenure.core.cluster.recovery.SegmentReader;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;

@@ -64,7 +64,7 @@ public record Claim(
         reader.readVarint(),
         reader.readVarint(),
         Fields.readList(reader, LossEntry::read),
-        new Takeovers(Fields.readCount(reader), reader.readVarint()),
+        new Takeovers(reader.readCount(), reader.readVarint()),
         reader.readVarint(),
         reader.getFormatVersion() >= FormatVersion.APPLIED_WORK
             ? AppliedWork.read(reader)

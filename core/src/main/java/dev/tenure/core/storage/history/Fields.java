@@ -40,14 +40,6 @@ public final class Fields {
     return reader.readBoolean() ? readValue.apply(reader) : null;
   }
 
-  public static int readCount(ByteReader reader) {
-    long count = reader.readVarint();
-    if (count > Integer.MAX_VALUE) {
-      throw new MalformedDataException("count " + count + " does not fit in 31 bits");
-    }
-    return (int) count;
-  }
-
   public static void writeObjectId(ObjectId objectId, ByteWriter writer) {
     writer.writeString(objectId.type()).writeString(objectId.name());
   }

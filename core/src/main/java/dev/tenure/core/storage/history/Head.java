@@ -306,7 +306,7 @@ public record Head(
             reader.readVarint(),
             Fields.readOptional(reader, Fields::readObjectId),
             Claim.read(reader),
-            Fields.readCount(reader),
+            reader.readCount(),
             Manifest.read(reader));
     if (head.getLastPosition().epoch() > head.epoch()) {
       throw new MalformedDataException(

@@ -76,7 +76,7 @@ public record SnapshotRef(
   private static SnapshotRef read(ByteReader reader, int layerCount) {
     var snapshot =
         new SnapshotRef(
-            BlobId.read(reader), Mark.read(reader), Fields.readCount(reader), reader.readVarint());
+            BlobId.read(reader), Mark.read(reader), reader.readCount(), reader.readVarint());
     if (snapshot.partCount > MAX_PART_COUNT) {
       throw new MalformedDataException("snapshot has an invalid partCount=" + snapshot.partCount);
     } else if (reader.getFormatVersion() < 2 || !reader.readBoolean()) {

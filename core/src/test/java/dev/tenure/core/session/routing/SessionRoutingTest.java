@@ -3,10 +3,10 @@ package dev.tenure.core.session.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Position;
-import dev.tenure.core.object.directory.ObjectDirectory;
 import dev.tenure.core.session.Session;
 import dev.tenure.core.session.admission.InputBudget;
 import dev.tenure.core.session.endpoint.EncodedFrame;
+import dev.tenure.core.session.endpoint.ObjectDirectory;
 import dev.tenure.core.session.endpoint.PlainMessage;
 import dev.tenure.core.session.endpoint.SessionAttachment;
 import dev.tenure.core.session.endpoint.SessionEvent;

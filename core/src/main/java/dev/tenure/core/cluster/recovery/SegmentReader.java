@@ -1,9 +1,12 @@
-package dev.tenure.core.log.segment;
+package dev.tenure.core.cluster.recovery;
 
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.log.LogEntry;
 import dev.tenure.core.log.LogPoint;
+import dev.tenure.core.log.segment.RecordSink;
+import dev.tenure.core.log.segment.Segment;
+import dev.tenure.core.log.segment.SegmentScan;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.InvariantViolationException;
 import dev.tenure.core.model.ObjectKey;

@@ -1,9 +1,8 @@
-package dev.tenure.core.object.directory;
+package dev.tenure.core.session.endpoint;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
-import dev.tenure.core.object.claim.ResidentObject;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Thread: the event loop.
  */
-public interface ObjectDirectory<R extends ResidentObject> {
+public interface ObjectDirectory<R> {
   /** The delay of the {@code unavailable} that a lookup gets because of a bucket outage. */
   long OUTAGE_RETRY_MILLIS = 2000;
 

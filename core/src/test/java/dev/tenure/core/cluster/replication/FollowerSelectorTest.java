@@ -1,4 +1,4 @@
-package dev.tenure.core.log.replication;
+package dev.tenure.core.cluster.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package dev.tenure.core.log.replication;
+package dev.tenure.core.cluster.replication;
 
 import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.log.LogPoint;

@@ -1,4 +1,4 @@
-package dev.tenure.core.log.replication;
+package dev.tenure.core.cluster.replication;
 
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.wire.ByteReader;

@@ -1,10 +1,10 @@
-package dev.tenure.core.log.replication;
+package dev.tenure.core.cluster.replication;
 
 import dev.tenure.core.cluster.ClusterContext;
+import dev.tenure.core.cluster.replication.AppendAck.Status;
 import dev.tenure.core.log.EntryWindow;
 import dev.tenure.core.log.journal.CopyStore;
 import dev.tenure.core.log.journal.LogCopy;
-import dev.tenure.core.log.replication.AppendAck.Status;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.peer.Service;

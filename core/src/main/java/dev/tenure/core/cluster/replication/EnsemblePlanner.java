@@ -1,10 +1,11 @@
-package dev.tenure.core.log.replication;
+package dev.tenure.core.cluster.replication;
 
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.membership.FailureDetector;
 import dev.tenure.core.cluster.membership.Membership;
-import dev.tenure.core.log.replication.RemoteReplica.Health;
+import dev.tenure.core.cluster.replication.RemoteReplica.Health;
+import dev.tenure.core.log.journal.LogCopy;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.Peer;
 import java.util.ArrayList;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: the log's loop.
  */
 final class EnsemblePlanner {
-  static final long LOCAL_COPY_ID = Lease.OWNER_COPY_ID;
+  static final long LOCAL_COPY_ID = LogCopy.OWNER_COPY_ID;
   private static final int FOLLOWER_COUNT = Lease.MAX_COPY_COUNT - 1;
   private static final long ZONE_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
