@@ -1,3 +1,6 @@
+export const CONFIGURATION_FILE_NAME = 'configuration.json';
+export const APPLICATION_FILE_NAME = 'application.mjs';
+
 /** What the build tells the worker about an application. */
 export interface ApplicationConfiguration {
   /** As in Wrangler's `compatibility_date`, so that dates compare as strings. */
@@ -6,6 +9,10 @@ export interface ApplicationConfiguration {
   readonly classNamesByType: Readonly<Record<string, string>>;
   readonly typesByBinding: Readonly<Record<string, string>>;
   readonly variables: Readonly<Record<string, unknown>>;
+  readonly requiredSecrets: readonly string[];
+  /** The bindings to products that Tenure lacks, each with the setting that declares it. */
+  readonly unsupportedSettingsByBinding: Readonly<Record<string, string>>;
+  readonly assets: { readonly binding?: string } | undefined;
 }
 
 /** Cloudflare's changes of behaviour that the worker implements. */
@@ -19,6 +26,11 @@ export const FEATURES = {
     since: '2026-03-17',
     enablingFlag: 'websocket_standard_binary_type',
     disablingFlag: 'no_websocket_standard_binary_type',
+  },
+  navigationPrefersAssets: {
+    since: '2025-04-01',
+    enablingFlag: 'assets_navigation_prefers_asset_serving',
+    disablingFlag: 'assets_navigation_has_no_effect',
   },
 } as const;
 

@@ -1,55 +1,24 @@
-import { execFile, spawnSync } from 'node:child_process';
-import {
-  existsSync,
-  mkdirSync,
-  mkdtempSync,
-  readFileSync,
-  rmSync,
-  symlinkSync,
-  writeFileSync,
-} from 'node:fs';
-import { tmpdir } from 'node:os';
-import { dirname, join } from 'node:path';
+import { execFile } from 'node:child_process';
+import { symlinkSync } from 'node:fs';
+import { join } from 'node:path';
 import { promisify } from 'node:util';
-import { expect, onTestFinished, test } from 'vitest';
+import { expect, test } from 'vitest';
 import {
   findFreePortRange,
   ROOT_DIRECTORY,
   TENURE_COMMAND,
 } from '../../tools/e2e/src/test/typescript/dev-cluster.js';
+import type { Site } from '../src/assets/site.js';
+import { bindClasses, buildProject, createDirectory } from './project-builder.js';
 
-const MAIN = 'export class ChatRoom {} export class HTTPRoom {} export class Chat_Room {}';
+const CURRENT_CLASS = { type: 'durable-object', storage: 'sqlite' };
 
-function createDirectory(): string {
-  const directory = mkdtempSync(join(tmpdir(), 'tenure-project-'));
-  onTestFinished(() => rmSync(directory, { recursive: true }));
-  return directory;
+function renameClass(name: string) {
+  return { type: 'durable-object', state: 'renamed', renamed_to: name };
 }
 
-/** Builds a project whose `wrangler.json` has `settings`, unless `files` replaces it. */
-function buildProject(settings: object, files: Record<string, string> = {}) {
-  const directory = createDirectory();
-  const configuration = JSON.stringify({ main: 'main.ts', ...settings });
-  for (const [name, text] of Object.entries({
-    'main.ts': MAIN,
-    'wrangler.json': configuration,
-    ...files,
-  })) {
-    mkdirSync(dirname(join(directory, name)), { recursive: true });
-    writeFileSync(join(directory, name), text);
-  }
-  const outputDirectory = createDirectory();
-  const buildPath = join(import.meta.dirname, '../build.mjs');
-  const { status, stderr } = spawnSync(process.execPath, [buildPath, directory, outputDirectory], {
-    encoding: 'utf8',
-  });
-  const readManifest = (): unknown =>
-    JSON.parse(readFileSync(join(outputDirectory, 'tenure-script.json'), 'utf8'));
-  return { status, stderr: stderr.replaceAll(`${directory}/`, ''), outputDirectory, readManifest };
-}
-
-function bindClasses(...classNames: string[]) {
-  return { durable_objects: { bindings: classNames.map((name) => ({ name, class_name: name })) } };
+function listPublishedNames(readOutput: (name: string) => unknown): string[] {
+  return (readOutput('tenure-assets.json') as Site).files.map(([path]) => path.slice(1));
 }
 
 test('names a type after its class, or the first name of a renamed class', () => {
@@ -65,7 +34,8 @@ test('names a type after its class, or the first name of a renamed class', () =>
 
   expect(stderr).toBe('');
   expect(readManifest()).toEqual({
-    protocol: 1,
+    protocol: 2,
+    deletedTypes: [],
     hasEntry: false,
     handlesRestore: false,
     tracksConnections: false,
@@ -88,32 +58,113 @@ test('asks for the events of only those handlers that the application has', () =
   expect(readManifest()).toMatchObject({ handlesRestore: true, tracksConnections: false });
 });
 
-test('names each setting that it ignores', () => {
-  const { status, stderr } = buildProject({
+test('keeps the type of a class that exports renames, and lists the deleted ones', () => {
+  const { readManifest } = buildProject({
+    exports: {
+      ChatRoom: CURRENT_CLASS,
+      Lobby: renameClass('ChatRoom'),
+      OldRoom: { type: 'durable-object', state: 'deleted' },
+      default: { type: 'worker', cache: { enabled: true } },
+    },
+    tenure: { deleted_types: ['hall'] },
+  });
+
+  expect(readManifest()).toMatchObject({
+    types: [{ type: 'lobby' }],
+    deletedTypes: ['old-room', 'hall'],
+  });
+});
+
+test('names each setting that it ignores, unless no one can miss it', () => {
+  const { status, stderr, readOutput } = buildProject({
     name: 'irrelevant',
-    r2_buckets: [],
-    assets: { directory: '.', binding: 'ASSETS' },
-    migrations: [{ tag: 'v1', transferred_classes: [] }],
+    observability: { enabled: true },
+    queues: { producers: [{ binding: 'JOBS', queue: 'jobs' }], consumers: [] },
+    triggers: { crons: ['* * * * *'] },
+    d1_databases: [],
+    ai: { binding: 'AI' },
+    tail_consumers: [{ service: 'logs' }],
+    future: {},
     compatibility_flags: ['nodejs_compat', 'python_workers'],
+    tenure: { ignored_settings: ['triggers'] },
   });
 
   expect(status).toBe(0);
   expect(Array.from(stderr.matchAll(/support (.*),/g), ([, name]) => name)).toEqual([
-    'r2_buckets',
-    'assets.binding',
-    'migrations[0].transferred_classes',
+    'queues.producers',
+    'ai',
+    'tail_consumers',
+    'future',
     'the flag python_workers',
   ]);
+  expect(readOutput('configuration.json')).toHaveProperty('unsupportedSettingsByBinding', {
+    JOBS: 'queues.producers',
+    AI: 'ai',
+  });
+});
+
+const ENVIRONMENTS = {
+  ...bindClasses('ChatRoom'),
+  compatibility_date: '2026-01-01',
+  vars: { SKIP_AUTH: 'true' },
+  tenure: { classes: { ChatRoom: { type: 'room' } } },
+  env: { production: bindClasses('ChatRoom'), staging: { triggers: { crons: ['* * * * *'] } } },
+};
+
+test('an environment inherits what it does in Wrangler, and so no vars', () => {
+  const { stderr, readOutput } = buildProject(ENVIRONMENTS, {}, 'production');
+
+  expect(stderr).toContain('env.production lacks vars');
+  expect(readOutput('configuration.json')).toMatchObject({
+    compatibilityDate: '2026-01-01',
+    typesByBinding: { ChatRoom: 'room' },
+  });
+  expect(readOutput('configuration.json')).toHaveProperty('variables', {});
+});
+
+test('builds the top level with a warning if no environment is selected, and refuses a misspelled one', () => {
+  expect(buildProject(ENVIRONMENTS).stderr).toContain('select production or staging with --env');
+  expect(buildProject(ENVIRONMENTS, {}, 'prod')).toMatchObject({
+    status: 1,
+    stderr: 'error: wrangler.json has no environment prod, only production, staging\n',
+  });
+});
+
+test("follows a generated configuration, and keeps the project's types", () => {
+  const files = {
+    '.wrangler/deploy/config.json': { configPath: '../../dist/worker/wrangler.json' },
+    'dist/worker/index.js': 'export class ChatRoom {}',
+    'dist/client/index.html': '',
+    'dist/worker/wrangler.json': {
+      ...bindClasses('ChatRoom'),
+      main: 'index.js',
+      targetEnvironment: 'production',
+      no_bundle: true,
+      vars: { STAGE: 'production' },
+      assets: { directory: '../client' },
+      triggers: {},
+      cloudchamber: {},
+      logfwdr: { bindings: [] },
+    },
+  };
+
+  const { stderr, readOutput } = buildProject(ENVIRONMENTS, files);
+
+  expect(stderr).not.toContain('does not support');
+  expect(readOutput('configuration.json')).toHaveProperty('variables', { STAGE: 'production' });
+  expect(readOutput('configuration.json')).toHaveProperty('typesByBinding', { ChatRoom: 'room' });
+  expect(listPublishedNames(readOutput)).toEqual(['index.html']);
+  expect(buildProject(ENVIRONMENTS, files, 'staging').stderr).toMatch(
+    /error: .* was generated for production/,
+  );
 });
 
 test('publishes no hidden file or dependency of the asset directory', () => {
   const files = { '.dev.vars': '', 'node_modules/a': '', '.well-known/a': '', 'index.html': '' };
 
-  const { outputDirectory } = buildProject({ assets: { directory: '.' } }, files);
+  const { readOutput } = buildProject({ assets: { directory: '.' } }, files);
 
-  const published = Object.keys(files).filter((name) =>
-    existsSync(join(outputDirectory, 'public', name)),
-  );
+  const published = listPublishedNames(readOutput).filter((name) => name in files);
   expect(published).toEqual(['.well-known/a', 'index.html']);
 });
 
@@ -130,14 +181,12 @@ test('publishes no file that .assetsignore excludes, and no settings of Wrangler
   const files = Object.fromEntries(names.map((name) => [`site/${name}`, '']));
   const rules = '\ufeff_worker.js\r\n# Maps\r\n*.map\r\n!kept.map\r\ntmp/\r\n';
 
-  const { outputDirectory, stderr } = buildProject(
+  const { readOutput } = buildProject(
     { assets: { directory: 'site' } },
     { ...files, 'site/.assetsignore': rules },
   );
 
-  const published = names.filter((name) => existsSync(join(outputDirectory, 'public', name)));
-  expect(published).toEqual(['a/_headers', 'kept.map', 'a/tmp']);
-  expect(stderr).toContain('does not support site/_headers');
+  expect(listPublishedNames(readOutput)).toEqual(['a/_headers', 'a/tmp', 'kept.map']);
 });
 
 test.each([
@@ -172,6 +221,37 @@ test.each([
   ['tenure.classes.Typo is in no binding', { tenure: { classes: { Typo: {} } } }, {}],
   ['Unrecognized key: "acess"', { tenure: { classes: { ChatRoom: { acess: 'rule' } } } }, {}],
   ['wrangler.json: line 2: ValueExpected', {}, { 'wrangler.json': '{\n"main": }' }],
+  ['does not support varz;', { varz: { A: 'b' } }, {}],
+  ['does not support assets.base_path;', { assets: { directory: '.', base_path: '/a/' } }, {}],
+  ['does not support triggers.crons;', { triggers: { crons: ['* * * * *'] } }, {}],
+  ['does not support queues.consumers;', { queues: { consumers: [{ queue: 'jobs' }] } }, {}],
+  ['does not support build.command;', { build: { command: 'make', cwd: '.' } }, {}],
+  [
+    'does not support durable_objects.bindings.script_name;',
+    { durable_objects: { bindings: [{ name: 'A', class_name: 'ChatRoom', script_name: 'b' }] } },
+    {},
+  ],
+  [
+    'does not support migrations.transferred_classes;',
+    { migrations: [{ tag: 'v1', transferred_classes: [{ from: 'A', to: 'ChatRoom' }] }] },
+    {},
+  ],
+  ['at exports.A.state', { exports: { A: { ...CURRENT_CLASS, state: 'expecting-transfer' } } }, {}],
+  ['exports.A.renamed_to names no current class', { exports: { A: renameClass('B') } }, {}],
+  [
+    'the type "a" of ChatRoom may instead be that of B',
+    {
+      exports: { ChatRoom: CURRENT_CLASS, A: renameClass('ChatRoom'), B: renameClass('ChatRoom') },
+    },
+    {},
+  ],
+  [
+    'the type "chat-room" of ChatRoom may still hold the objects of a deleted class',
+    { migrations: [{ tag: 'v2', deleted_classes: ['ChatRoom'], new_classes: ['ChatRoom'] }] },
+    {},
+  ],
+  ['a pattern starts with / or !/', { assets: { directory: '.', run_worker_first: ['a/*'] } }, {}],
+  ['needs a default export', { assets: { directory: '.', run_worker_first: true } }, {}],
   ['main.ts:1:7', {}, { 'main.ts': 'import "missing";' }],
   [
     'does not provide the module "cloudflare:sockets"',

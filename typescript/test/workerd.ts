@@ -14,7 +14,8 @@ import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { pipeline } from 'node:stream';
 import { vi } from 'vitest';
-import { readWranglerFile, type WranglerSettings } from '../src/build/wrangler-file.js';
+import type { WranglerSettings } from '../src/build/settings.js';
+import { readWranglerFile } from '../src/build/wrangler-file.js';
 
 const WORKERD_PATH = (createRequire(import.meta.url)('workerd') as { default: string }).default;
 /** On Linux, workerd has no network, and reaches the test through Unix sockets. */

@@ -1,19 +1,33 @@
 import { build, formatMessages, type BuildFailure, type BuildOptions, type Plugin } from 'esbuild';
 import { copyFileSync, readFileSync, writeFileSync } from 'node:fs';
 import { createRequire, isBuiltin } from 'node:module';
-import { basename, dirname, join, posix, resolve } from 'node:path';
+import { basename, join, posix, resolve } from 'node:path';
 import { pathToFileURL } from 'node:url';
 import picomatch from 'picomatch';
+import { APPLICATION_FILE_NAME, CONFIGURATION_FILE_NAME } from '../configuration.js';
 import type { Project } from './project.js';
 
 const WORKER_DIRECTORY = resolve(import.meta.dirname, '../worker');
 const requireFromRuntime = createRequire(join(WORKER_DIRECTORY, 'worker.ts'));
 const SQLITE_WASM_PATH = requireFromRuntime.resolve('@sqlite.org/sqlite-wasm/sqlite3.wasm');
 
+/** The files in `worker/modules`, which a bundle has as `NAME.mjs`. */
 const RUNTIME_MODULES = new Map([
-  ['cloudflare:workers', join(WORKER_DIRECTORY, 'modules/cloudflare-workers.ts')],
-  ['tenure:objects', join(WORKER_DIRECTORY, 'modules/tenure-objects.ts')],
+  ['cloudflare:workers', 'cloudflare-workers'],
+  ['tenure:objects', 'tenure-objects'],
 ]);
+
+/** CommonJS dependencies require Node's modules. */
+const REQUIRE_BANNER = `import * as __module from 'node:module'; const require = __module.createRequire(import.meta.url);`;
+
+const COMMON_OPTIONS = {
+  bundle: true,
+  format: 'esm',
+  target: 'node20',
+  sourcemap: 'linked',
+  sourcesContent: false,
+  banner: { js: REQUIRE_BANNER },
+} as const;
 
 /** Wrangler's, which apply after those of the configuration. */
 const DEFAULT_RULES = [
@@ -32,26 +46,32 @@ const MODULE_EXPRESSIONS: Record<string, ((path: string) => string) | undefined>
   CompiledWasm: (path) => `new WebAssembly.Module(${createBytesExpression(path)})`,
 };
 
-function createPlugin({ directory, settings }: Project): Plugin {
+/** `reexports` has the source of each module that the runtime provides. */
+function createPlugin({ directory, settings }: Project, reexports: Map<string, string>): Plugin {
   const rules = [...settings.rules, ...DEFAULT_RULES].filter(
     ({ type }) => MODULE_EXPRESSIONS[type],
   );
   return {
     name: 'tenure',
     setup(builder) {
-      builder.onResolve({ filter: /^(cloudflare|tenure):/ }, ({ path }) =>
-        RUNTIME_MODULES.has(path)
-          ? { path: RUNTIME_MODULES.get(path) }
-          : { errors: [{ text: `Tenure does not provide the module "${path}"` }] },
-      );
+      builder.onResolve({ filter: /^(cloudflare|tenure):/ }, ({ path }) => {
+        if (path in settings.alias) {
+          return undefined;
+        }
+        return reexports.has(path)
+          ? { path, namespace: 'runtime' }
+          : { errors: [{ text: `Tenure does not provide the module "${path}"` }] };
+      });
+      // Through a module of the application, so that `require` and `import()` reach the runtime too.
+      builder.onLoad({ filter: /./, namespace: 'runtime' }, ({ path }) => ({
+        contents: reexports.get(path),
+      }));
+      builder.onResolve({ filter: /./, namespace: 'runtime' }, ({ path }) => ({
+        path,
+        external: true,
+      }));
       builder.onResolve({ filter: /^[a-z][a-z0-9_:/]*$/ }, ({ path }) =>
         isBuiltin(path) && !(path in settings.alias) ? { path, external: true } : undefined,
-      );
-      // The application's conditions would select the build for browsers.
-      builder.onResolve({ filter: /^@sqlite\.org\/sqlite-wasm$/ }, ({ importer }) =>
-        importer.startsWith(WORKER_DIRECTORY)
-          ? { path: join(dirname(SQLITE_WASM_PATH), 'node.mjs') }
-          : undefined,
       );
       builder.onLoad({ filter: /./, namespace: 'file' }, ({ path }) => {
         const relativePath = posix.relative(directory, path).replace(/^(\.\.\/)+/, '');
@@ -81,61 +101,75 @@ export interface CompiledApplication {
   readonly code: string;
 }
 
+/** No setting of a project applies here. The modules share the worker's state through chunks. */
+async function compileRuntime() {
+  const modulePaths = [...RUNTIME_MODULES.values()].map((name) => [name, `./modules/${name}.ts`]);
+  const options = {
+    ...COMMON_OPTIONS,
+    absWorkingDir: WORKER_DIRECTORY,
+    outdir: '.',
+    outExtension: { '.js': '.mjs' },
+    platform: 'node',
+    keepNames: true,
+    sourceRoot: `${pathToFileURL(WORKER_DIRECTORY).href}/`,
+  } as const;
+  const worker = await runEsbuild({
+    ...options,
+    entryPoints: { worker: './main.ts', ...(Object.fromEntries(modulePaths) as object) },
+    splitting: true,
+    inject: ['./node-globals.ts'],
+  });
+  const watchdog = await runEsbuild({
+    ...options,
+    entryPoints: { watchdog: './watchdog-thread.ts' },
+  });
+  const reexports = [...RUNTIME_MODULES].map(([specifier, name]) => {
+    const exportNames = worker.metafile.outputs[`${name}.mjs`]?.exports ?? [];
+    // In this form unused names are dropped, so that the code shows which ones the application uses.
+    const lines = exportNames.map(
+      (key) => `export const ${key} = /* @__PURE__ */ (() => m.${key})();`,
+    );
+    return [specifier, `import * as m from './${name}.mjs'; ${lines.join('')}`] as const;
+  });
+  return { files: [...worker.outputFiles, ...watchdog.outputFiles], reexports: new Map(reexports) };
+}
+
 /** Writes the worker and the files that it loads. */
 export async function bundleWorker(
   project: Project,
   outputDirectory: string,
 ): Promise<CompiledApplication> {
   const { directory, mainPath, settings, configuration } = project;
-  const options: BuildOptions = {
+  const runtime = await compileRuntime();
+  const application = await runEsbuild({
+    ...COMMON_OPTIONS,
+    entryPoints: [mainPath],
     absWorkingDir: directory,
     // Nothing is written there. It makes the source map's paths relative to the project.
-    outfile: join(directory, 'worker.mjs'),
-    bundle: true,
-    format: 'esm',
-    target: 'node20',
+    outfile: join(directory, APPLICATION_FILE_NAME),
+    sourceRoot: `${pathToFileURL(directory).href}/`,
     platform: 'browser',
     conditions: ['workerd', 'worker', 'browser'],
     define: { 'process.env.NODE_ENV': '"production"', ...settings.define },
     alias: settings.alias,
     tsconfig: settings.tsconfig,
+    jsxFactory: settings.jsx_factory,
+    jsxFragment: settings.jsx_fragment,
+    loader: { '.js': 'jsx' },
     minify: settings.minify,
-    keepNames: true,
-    plugins: [createPlugin(project)],
-  };
-  // A dynamic import hides the exports, so the application is also compiled alone.
-  const application = await runEsbuild({ ...options, entryPoints: [mainPath] });
+    keepNames: settings.keep_names,
+    plugins: [createPlugin(project, runtime.reexports)],
+  });
   for (const warning of await formatMessages(application.warnings, { kind: 'warning' })) {
     console.error(warning.trimEnd());
   }
-  const worker = await runEsbuild({
-    ...options,
-    stdin: {
-      contents: `import { startWorker } from './worker.ts';
-        startWorker(${JSON.stringify(configuration)}, () => import(${JSON.stringify(mainPath)}));`,
-      resolveDir: WORKER_DIRECTORY,
-    },
-    // CommonJS dependencies require Node's modules.
-    banner: {
-      js: `import * as __module from 'node:module'; const require = __module.createRequire(import.meta.url);`,
-    },
-    sourcemap: 'linked',
-    sourceRoot: `${pathToFileURL(directory).href}/`,
-    sourcesContent: false,
-  });
-  const watchdog = await runEsbuild({
-    entryPoints: [join(WORKER_DIRECTORY, 'watchdog-thread.ts')],
-    outfile: 'watchdog.mjs',
-    bundle: true,
-    format: 'esm',
-    platform: 'node',
-  });
-  for (const { path, contents } of [...worker.outputFiles, ...watchdog.outputFiles]) {
+  for (const { path, contents } of [...runtime.files, ...application.outputFiles]) {
     writeFileSync(join(outputDirectory, basename(path)), contents);
   }
+  writeFileSync(join(outputDirectory, CONFIGURATION_FILE_NAME), JSON.stringify(configuration));
   copyFileSync(SQLITE_WASM_PATH, join(outputDirectory, 'sqlite3.wasm'));
   return {
-    exportNames: Object.values(application.metafile.outputs).flatMap((output) => output.exports),
-    code: application.outputFiles.map(({ text }) => text).join(''),
+    exportNames: application.metafile.outputs[APPLICATION_FILE_NAME]?.exports ?? [],
+    code: readFileSync(join(outputDirectory, APPLICATION_FILE_NAME), 'utf8'),
   };
 }

@@ -1,18 +1,18 @@
 /** Builds a Wrangler project into the directory that a node runs. */
 import { mkdirSync, realpathSync, writeFileSync } from 'node:fs';
 import { join, resolve } from 'node:path';
-import { copyAssets } from './assets.js';
+import { writeAssets } from './assets.js';
 import { bundleWorker } from './bundle.js';
 import { readProject } from './project.js';
 
-const PROTOCOL_VERSION = 1;
+const PROTOCOL_VERSION = 2;
 
 function printWarning(text: string): void {
   console.error(`warning: ${text}`);
 }
 
 async function buildProject(projectDirectory: string, outputDirectory: string): Promise<void> {
-  const project = readProject(projectDirectory, printWarning);
+  const project = readProject(projectDirectory, process.env.CLOUDFLARE_ENV, printWarning);
   mkdirSync(outputDirectory, { recursive: true });
   const { exportNames, code } = await bundleWorker(project, outputDirectory);
   for (const className of Object.values(project.configuration.classNamesByType)) {
@@ -20,20 +20,23 @@ async function buildProject(projectDirectory: string, outputDirectory: string): 
       throw new Error(`${project.mainPath} does not export the class ${className}`);
     }
   }
-  if (project.assetDirectory !== undefined) {
-    copyAssets(project.assetDirectory, join(outputDirectory, 'public'), printWarning);
-  }
   const hasEntry = exportNames.includes('default');
+  if (project.settings.assets?.run_worker_first && !hasEntry) {
+    throw new Error(`assets.run_worker_first needs a default export of ${project.mainPath}`);
+  }
+  writeAssets(project, outputDirectory, printWarning);
   // Then a class may have its access only for tenure.v1, while its fetch() trusts the entry.
   const isDirectByDefault = !(hasEntry && code.includes('TenureObject'));
   const manifest = {
     protocol: PROTOCOL_VERSION,
-    hasEntry,
+    // The worker also answers for the assets.
+    hasEntry: hasEntry || project.assetDirectory !== undefined,
     types: project.types.map(({ type, access, directFetch = isDirectByDefault }) => ({
       type,
       access,
       ...(access !== 'none' && !directFetch && { isFetchStubOnly: true }),
     })),
+    deletedTypes: project.deletedTypes,
     // These handlers cost records. A class that lacks one ignores its event.
     handlesRestore: code.includes('onRestore'),
     tracksConnections: code.includes('onConnectionLost'),

@@ -1,78 +1,34 @@
-/** Reads and validates the settings of a Wrangler configuration that Tenure supports. */
+/** Finds the Wrangler configuration that a deploy to Cloudflare would use, and selects its environment. */
 import { parse as parseJsonc, printParseErrorCode, type ParseError } from 'jsonc-parser';
-import { existsSync, readFileSync } from 'node:fs';
-import { join } from 'node:path';
+import { existsSync } from 'node:fs';
+import { dirname, join, resolve } from 'node:path';
 import { parse as parseToml } from 'smol-toml';
 import { z } from 'zod';
+import { SETTINGS_SCHEMA, type WranglerSettings } from './settings.js';
+import { readTextFile } from './text-file.js';
+import { isEmpty, UNINHERITED_NAMES } from './unsupported-settings.js';
 
 /** In Wrangler's order of precedence. */
 const FILE_NAMES = ['wrangler.json', 'wrangler.jsonc', 'wrangler.toml'];
+/** A tool such as Vite writes it, to point to the configuration that it has generated. */
+const REDIRECT_PATH = '.wrangler/deploy/config.json';
 
-/** These concern only Cloudflare's account, tools or dashboard. */
-const IRRELEVANT_SETTINGS = new Set(
-  `$schema name account_id workers_dev preview_urls send_metrics upload_source_maps keep_vars`.split(
-    ' ',
-  ),
-);
-
-export const TYPE_PATTERN = /^[a-z][a-z0-9-]{0,63}$/;
-
-const names = z.array(z.string()).default([]);
-const texts = z.record(z.string(), z.string()).default({});
-
-const schema = z.object({
-  main: z.string(),
-  compatibility_date: z.iso.date().optional(),
-  compatibility_flags: names,
-  durable_objects: z
-    .object({
-      bindings: z.array(
-        z.object({ name: z.string(), class_name: z.string(), script_name: z.string().optional() }),
-      ),
-    })
-    .default({ bindings: [] }),
-  migrations: z
-    .array(
-      z.object({
-        tag: z.string(),
-        new_classes: names,
-        new_sqlite_classes: names,
-        deleted_classes: names,
-        renamed_classes: z.array(z.object({ from: z.string(), to: z.string() })).default([]),
-      }),
-    )
-    .default([]),
-  vars: z.record(z.string(), z.unknown()).default({}),
-  assets: z.object({ directory: z.string() }).optional(),
-  rules: z
-    .array(
-      z.object({
-        type: z.string(),
-        globs: z.array(z.string()),
-        fallthrough: z.boolean().optional(),
-      }),
-    )
-    .default([]),
-  define: texts,
-  alias: texts,
-  tsconfig: z.string().optional(),
-  minify: z.boolean().default(false),
-  // A misspelled setting here could leave a type open, or separate it from its data.
-  tenure: z
-    .strictObject({
-      classes: z.record(
-        z.string(),
-        z.strictObject({
-          type: z.string().regex(TYPE_PATTERN).optional(),
-          access: z.enum(['none', 'public', 'rule']).optional(),
-          direct_fetch: z.boolean().optional(),
-        }),
-      ),
-    })
-    .default({ classes: {} }),
+const REDIRECT_SCHEMA = z.object({ configPath: z.string() });
+const FILE_SCHEMA = z.looseObject({
+  env: z.record(z.string(), z.looseObject({})).default({}),
+  targetEnvironment: z.string().optional(),
 });
 
-export type WranglerSettings = z.infer<typeof schema>;
+type RawSettings = Record<string, unknown>;
+type Warn = (text: string) => void;
+
+export interface WranglerFile {
+  /** The paths of the settings are relative to its directory. */
+  readonly path: string;
+  /** All settings of the selected environment. */
+  readonly input: RawSettings;
+  readonly settings: WranglerSettings;
+}
 
 function parseJson(text: string): unknown {
   const errors: ParseError[] = [];
@@ -84,46 +40,85 @@ function parseJson(text: string): unknown {
   return value;
 }
 
-/** Returns the paths that are in `input` and that the schema has dropped from `output`. */
-function findDroppedPaths(input: unknown, output: unknown, path = ''): string[] {
-  if (
-    typeof input !== 'object' ||
-    input === null ||
-    typeof output !== 'object' ||
-    output === null
-  ) {
-    return [];
+function validateInput<Output>(path: string, schema: z.ZodType<Output>, input: unknown): Output {
+  const result = schema.safeParse(input);
+  if (!result.success) {
+    throw new Error(`${path} is invalid:\n${z.prettifyError(result.error)}`);
   }
-  return Object.entries(input).flatMap(([key, value]) => {
-    const childPath = Array.isArray(input) ? `${path}[${key}]` : path ? `${path}.${key}` : key;
-    return key in output
-      ? findDroppedPaths(value, Reflect.get(output, key), childPath)
-      : [childPath];
-  });
+  return result.data;
 }
 
-export function readWranglerFile(directory: string): {
-  path: string;
-  settings: WranglerSettings;
-  unsupportedPaths: string[];
-} {
-  const path = FILE_NAMES.map((name) => join(directory, name)).find(existsSync);
-  if (path === undefined) {
-    throw new Error(`${directory} has none of ${FILE_NAMES.join(', ')}`);
-  }
+function parseFile<Output>(path: string, schema: z.ZodType<Output>): Output {
+  const text = readTextFile(path);
   let input: unknown;
   try {
-    const text = new TextDecoder('utf-8', { fatal: true }).decode(readFileSync(path));
     input = path.endsWith('.toml') ? parseToml(text) : parseJson(text);
   } catch (cause) {
     throw new Error(`${path}: ${(cause as Error).message}`, { cause });
   }
-  const { data, error } = schema.safeParse(input);
-  if (error !== undefined) {
-    throw new Error(`${path} is invalid:\n${z.prettifyError(error)}`);
+  return validateInput(path, schema, input);
+}
+
+/** An empty `name` selects the top level on purpose. */
+function readEnvironment(path: string, name: string | undefined, warn: Warn): RawSettings {
+  const { env, ...topLevel } = parseFile(path, FILE_SCHEMA);
+  const names = Object.keys(env);
+  if (!name) {
+    if (name === undefined && names.length > 0) {
+      warn(`${path}: using the top level; select ${names.join(' or ')} with --env`);
+    }
+    return topLevel;
+  } else if (names.length === 0) {
+    warn(`${path} has no environments, so ${name} gets its top level`);
+    return topLevel;
+  } else if (!names.includes(name)) {
+    throw new Error(`${path} has no environment ${name}, only ${names.join(', ')}`);
   }
-  const unsupportedPaths = findDroppedPaths(input, data).filter(
-    (name) => !IRRELEVANT_SETTINGS.has(name),
-  );
-  return { path, settings: data, unsupportedPaths };
+  const overrides = env[name] ?? {};
+  const inherited = Object.entries(topLevel).filter(([key, value]) => {
+    if (UNINHERITED_NAMES.has(key) && !(key in overrides) && !isEmpty(value)) {
+      warn(`${path}: env.${name} lacks ${key}, and does not inherit it from the top level`);
+    }
+    return !UNINHERITED_NAMES.has(key);
+  });
+  return { ...Object.fromEntries(inherited), ...overrides };
+}
+
+/** A generated configuration has one environment, and lacks the project's `tenure` settings. */
+function readGeneratedFile(path: string, sourcePath: string | undefined, name: string | undefined) {
+  const { env, ...input } = parseFile(path, FILE_SCHEMA);
+  const target = input.targetEnvironment ?? '';
+  const source = sourcePath === undefined ? undefined : parseFile(sourcePath, FILE_SCHEMA);
+  if (Object.keys(env).length > 0) {
+    throw new Error(`${path} is generated, so it must not have env`);
+  } else if (name && name !== target && (target || Object.hasOwn(source?.env ?? {}, name))) {
+    throw new Error(
+      `${path} was generated for ${target || 'the top level'}; generate it again with CLOUDFLARE_ENV=${name}`,
+    );
+  }
+  return { tenure: source?.env[target]?.tenure ?? source?.tenure, ...input };
+}
+
+export function readWranglerFile(
+  directory: string,
+  environmentName?: string,
+  warn: Warn = () => undefined,
+): WranglerFile {
+  const sourcePath = FILE_NAMES.map((name) => join(directory, name)).find(existsSync);
+  const redirectPath = join(directory, REDIRECT_PATH);
+  let path: string;
+  let input: RawSettings;
+  if (existsSync(redirectPath)) {
+    path = resolve(dirname(redirectPath), parseFile(redirectPath, REDIRECT_SCHEMA).configPath);
+    warn(
+      `using ${path}, as ${redirectPath} directs; run the tool that generates it after each change`,
+    );
+    input = readGeneratedFile(path, sourcePath, environmentName);
+  } else if (sourcePath !== undefined) {
+    path = sourcePath;
+    input = readEnvironment(path, environmentName, warn);
+  } else {
+    throw new Error(`${directory} has none of ${FILE_NAMES.join(', ')}`);
+  }
+  return { path, input, settings: validateInput(path, SETTINGS_SCHEMA, input) };
 }

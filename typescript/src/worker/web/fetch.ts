@@ -67,7 +67,8 @@ function createResponse(inbound: InboundResponse, method: string, abort: () => v
 /** In an object, each request leaves only when the object's writes so far are durable. */
 export async function fetch(input: RequestInfo | URL, init?: RequestInit): Promise<AnyResponse> {
   // Cloudflare ignores them, and Node's `Request` refuses them.
-  const source = input instanceof Request ? input : input.toString().replace(URL_CREDENTIALS, '');
+  const isUrl = typeof input === 'string' || input instanceof URL;
+  const source = isUrl ? input.toString().replace(URL_CREDENTIALS, '') : input;
   const request = new Request(source, init);
   if (request.headers.get('upgrade')?.toLowerCase() === 'websocket') {
     throw new TypeError('Tenure does not support outbound WebSockets');

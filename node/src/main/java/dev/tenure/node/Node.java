@@ -78,7 +78,10 @@ public final class Node implements AdminBackend {
 
   private final NodeConfig config;
   private final Adapters adapters;
-  private final ApplicationJar jar;
+
+  /** Returns the current one, so that nothing retains a bundle that a deploy has replaced. */
+  private final Supplier<ApplicationJar> archive;
+
   private final @Nullable ScriptApplication script;
   private final MemoryBudget memory;
   private final Gateway gateway;
@@ -126,15 +129,17 @@ public final class Node implements AdminBackend {
                 config.createWorkerConfig(),
                 adapters.loops().shards(),
                 adapters.metrics());
-        jar = script.start(memory, this::shutDownAsFailed);
+        script.start(memory, this::shutDownAsFailed);
+        archive = script::getArchive;
       } else {
         script = null;
-        jar = ApplicationJar.load(path, config.getApplicationEnvironment());
+        ApplicationJar jar = ApplicationJar.load(path, config.getApplicationEnvironment());
+        archive = () -> jar;
       }
       gateway =
           new Gateway(
               config.createGatewayConfig(),
-              jar,
+              archive,
               script,
               adapters.loops(),
               memory,
@@ -190,7 +195,7 @@ public final class Node implements AdminBackend {
         .addKeyValue("clientPort", node.gateway.getPort())
         .addKeyValue("peerAddress", node.peerAddress)
         .addKeyValue("adminPort", admin.getPort())
-        .addKeyValue("applicationVersion", node.jar.getApplication().getVersion())
+        .addKeyValue("applicationVersion", node.getApplicationVersion())
         .addKeyValue("diskId", identity.diskId())
         .addKeyValue("clusterId", identity.clusterId())
         .log("Node started");
@@ -316,9 +321,10 @@ public final class Node implements AdminBackend {
             peerAddress.toString(),
             adapters.fingerprint());
     adapters.network().setLocalPeer(peer);
-    CoreConfig coreConfig = createCoreConfig(jar.getApplication().getVersion());
+    CoreConfig coreConfig = createCoreConfig(getApplicationVersion());
     var core =
-        new CoreNode(adapters.ports(), cluster, peer, coreConfig, jar.getApplication(), memory);
+        new CoreNode(
+            adapters.ports(), cluster, peer, coreConfig, archive.get().getApplication(), memory);
     BucketClient adminBucket = adapters.createAdminBucketClient();
     var registry =
         new NodeRegistry(
@@ -459,7 +465,7 @@ public final class Node implements AdminBackend {
   }
 
   private String getApplicationVersion() {
-    return (script == null ? jar : script.getArchive()).getApplication().getVersion();
+    return archive.get().getApplication().getVersion();
   }
 
   @Override

@@ -1,8 +1,8 @@
 package dev.tenure.cli.dev;
 
 import dev.tenure.cli.script.BundleBuilder;
+import dev.tenure.cli.script.EnvironmentOption;
 import dev.tenure.harness.cluster.Installation;
-import dev.tenure.node.app.ApplicationJar;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.disk.DirectoryLock;
 import dev.tenure.node.script.Bundle;
@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -43,6 +44,8 @@ public final class DevCommand implements Callable<Integer> {
       description =
           "A jar or a TypeScript project, which is redeployed when it changes. Default: the whiteboard.")
   private @Nullable Path applicationJar;
+
+  @Mixin private final EnvironmentOption environment = new EnvironmentOption();
 
   @Parameters(paramLabel = "NODE_OPTIONS", description = "After --, options for every node.")
   private List<String> nodeOptions = new ArrayList<>();
@@ -79,7 +82,7 @@ public final class DevCommand implements Callable<Integer> {
   private void runProject(
       Path project, DevLayout layout, Installation installation, PrintWriter output)
       throws IOException, InterruptedException {
-    var builder = new BundleBuilder(installation);
+    var builder = new BundleBuilder(installation, environment);
     Path bundle = layout.directory().resolve("app.zip");
     var watcher = new SourceWatcher(project, layout.directory());
     BundleBuilder.writeBundle(builder.buildFiles(project), bundle);
@@ -110,7 +113,7 @@ public final class DevCommand implements Callable<Integer> {
   }
 
   private static Bundle.Types readTypes(Path bundle) throws IOException {
-    return Bundle.read(ApplicationJar.readEntries(bundle)).base().types();
+    return Bundle.read(bundle).base().types();
   }
 
   private DevCluster startCluster(

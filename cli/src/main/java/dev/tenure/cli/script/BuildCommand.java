@@ -14,6 +14,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -31,6 +32,8 @@ public final class BuildCommand implements Callable<Integer> {
       paramLabel = "FILE",
       description = "The bundle. Default: DIRECTORY/.tenure/app.zip.")
   private @Nullable Path outputFile;
+
+  @Mixin private final EnvironmentOption environment = new EnvironmentOption();
 
   @ArgGroup(exclusive = false)
   private @Nullable Rollout rollout;
@@ -56,7 +59,7 @@ public final class BuildCommand implements Callable<Integer> {
       if (percent < 1 || percent > 100) {
         throw new OperatorException("--percent must be from 1 to 100, got " + percent);
       }
-      var baseFiles = ApplicationJar.readEntries(baseFile);
+      var baseFiles = ApplicationJar.readEntries(baseFile, _ -> true);
       var files = new TreeMap<>(baseFiles);
       files.keySet().removeIf(name -> name.startsWith(Bundle.CANDIDATE_DIRECTORY));
       candidate.forEach((name, content) -> files.put(Bundle.CANDIDATE_DIRECTORY + name, content));
@@ -78,7 +81,8 @@ public final class BuildCommand implements Callable<Integer> {
     }
     Path bundle =
         outputFile == null ? project.resolve(".tenure/app.zip") : outputFile.toAbsolutePath();
-    SortedMap<String, byte[]> files = new BundleBuilder(Installation.locate()).buildFiles(project);
+    SortedMap<String, byte[]> files =
+        new BundleBuilder(Installation.locate(), environment).buildFiles(project);
     BundleBuilder.writeBundle(rollout == null ? files : rollout.combineFiles(files), bundle);
     System.out.println("Wrote " + bundle);
     return 0;

@@ -28,8 +28,10 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public final class BundleBuilder {
   private final Path sourceDirectory;
+  private final EnvironmentOption environment;
 
-  public BundleBuilder(Installation installation) {
+  public BundleBuilder(Installation installation, EnvironmentOption environment) {
+    this.environment = environment;
     sourceDirectory = installation.home().resolve("typescript");
   }
 
@@ -114,11 +116,14 @@ public final class BundleBuilder {
         : Path.of(configured, "tenure");
   }
 
-  private static void runTool(Path directory, String... command) throws InterruptedException {
+  private void runTool(Path directory, String... command) throws InterruptedException {
+    var builder = new ProcessBuilder(command).directory(directory.toFile()).inheritIO();
+    if (environment.name != null) {
+      builder.environment().put("CLOUDFLARE_ENV", environment.name);
+    }
     int exitCode;
     try {
-      exitCode =
-          new ProcessBuilder(command).directory(directory.toFile()).inheritIO().start().waitFor();
+      exitCode = builder.start().waitFor();
     } catch (IOException e) {
       throw new OperatorException("install Node.js 20 or newer, with npm: " + e.getMessage(), e);
     }

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
@@ -45,7 +46,7 @@ public final class ApplicationJar {
 
   /** Loads {@code jarPath}. The message of the exception names the jar and the cause. */
   public static ApplicationJar load(Path jarPath, Environment environment) throws IOException {
-    return load(jarPath, environment, null);
+    return load(jarPath, environment, _ -> true, null);
   }
 
   /** Whether {@code path} is an archive that has {@code entryName}. */
@@ -58,10 +59,14 @@ public final class ApplicationJar {
     }
   }
 
-  /** {@code scriptReader} returns the types of a bundle from its files. It is null for a jar. */
+  /**
+   * @param isNeeded selects, by their names, the entries that are read into memory
+   * @param scriptReader returns the types of a bundle from its files; null for a jar
+   */
   public static ApplicationJar load(
       Path jarPath,
       Environment environment,
+      Predicate<String> isNeeded,
       @Nullable Function<Map<String, byte[]>, List<ObjectDefinition>> scriptReader)
       throws IOException {
     if (Files.isDirectory(jarPath)) {
@@ -72,7 +77,7 @@ public final class ApplicationJar {
       throw new IOException("application jar does not exist: " + jarPath);
     }
     try {
-      Map<String, byte[]> entries = readEntries(jarPath);
+      Map<String, byte[]> entries = readEntries(jarPath, isNeeded);
       String version = computeVersion(entries);
 
       Application application =
@@ -115,11 +120,12 @@ public final class ApplicationJar {
     return JsonMapper.shared().writeValueAsBytes(urls);
   }
 
-  public static Map<String, byte[]> readEntries(Path jarPath) throws IOException {
+  public static Map<String, byte[]> readEntries(Path jarPath, Predicate<String> isNeeded)
+      throws IOException {
     var entries = new HashMap<String, byte[]>();
     try (var zip = new ZipFile(jarPath.toFile())) {
       for (ZipEntry entry : Collections.list(zip.entries())) {
-        if (!entry.isDirectory()) {
+        if (!entry.isDirectory() && isNeeded.test(entry.getName())) {
           try (InputStream input = zip.getInputStream(entry)) {
             entries.put(entry.getName(), input.readAllBytes());
           }

@@ -1,11 +1,16 @@
 package dev.tenure.node.app;
 
 import java.net.URLConnection;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** A file of an application's {@code public/} directory. Callers do not modify {@code body}. */
-public record StaticPage(String contentType, byte[] body) {
+/**
+ * A file that a node serves from memory. Callers do not modify {@code body}.
+ *
+ * @param headers with lower-case names
+ */
+public record StaticPage(List<Map.Entry<String, String>> headers, byte[] body) {
   private static final Map<String, String> CONTENT_TYPES =
       Map.of("mjs", "text/javascript", "map", "application/json", "woff2", "font/woff2");
 
@@ -16,7 +21,11 @@ public record StaticPage(String contentType, byte[] body) {
             extension,
             Objects.requireNonNullElse(
                 URLConnection.guessContentTypeFromName(fileName), "application/octet-stream"));
+    String charset = contentType.startsWith("text/") ? "; charset=utf-8" : "";
     return new StaticPage(
-        contentType.startsWith("text/") ? contentType + "; charset=utf-8" : contentType, body);
+        List.of(
+            Map.entry("content-type", contentType + charset),
+            Map.entry("cache-control", "no-cache")),
+        body);
   }
 }

@@ -89,7 +89,7 @@ public final class Gateway implements AutoCloseable {
   /** {@code hints} are those of the previous process. */
   public Gateway(
       GatewayConfig config,
-      ApplicationJar jar,
+      Supplier<ApplicationJar> archive,
       @Nullable ScriptApplication script,
       NodeLoops loops,
       MemoryBudget memory,
@@ -98,7 +98,7 @@ public final class Gateway implements AutoCloseable {
       @Nullable SocketHints hints)
       throws IOException {
     certificate = config.tls() == null ? null : ServerCertificate.load(config.tls());
-    context = new GatewayContext(config, jar, script, loops, memory, tracer, events, hints);
+    context = new GatewayContext(config, archive, script, loops, memory, tracer, events, hints);
     group = SocketTransport.createEventLoopGroup("gateway", config.threadCount());
     group.forEach(executor -> workers.put(executor, new IoWorker(context, (EventLoop) executor)));
     var socketMemory = new SocketMemory();

@@ -13,6 +13,7 @@ import dev.tenure.node.loop.NodeLoops;
 import dev.tenure.node.script.ScriptApplication;
 import dev.tenure.node.tracing.NodeTracer;
 import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -32,7 +33,7 @@ final class GatewayContext {
   private static final int SMALL_WRITE_BYTES = 4 << 10;
 
   final GatewayConfig config;
-  private final ApplicationJar jar;
+  private final Supplier<ApplicationJar> archive;
   final @Nullable ScriptApplication script;
   final CoreLoop loop;
   final List<GatewayShard> shards;
@@ -60,7 +61,7 @@ final class GatewayContext {
 
   GatewayContext(
       GatewayConfig config,
-      ApplicationJar jar,
+      Supplier<ApplicationJar> archive,
       @Nullable ScriptApplication script,
       NodeLoops loops,
       MemoryBudget memory,
@@ -73,17 +74,24 @@ final class GatewayContext {
     this.memory = memory;
     maxChannelBytes = memory.getCapacityBytes(MemoryPurpose.SOCKET) / 2;
     this.config = config;
-    this.jar = jar;
+    this.archive = archive;
     this.script = script;
     this.loop = loops.log();
     shards = loops.shards().stream().map(shard -> new GatewayShard(this, shard)).toList();
     placement = new SocketPlacement(shards.size());
     origins = new OriginPolicy(config.allowedOrigins(), config.isLoopback());
-    authorizer = new Authorizer(jar.getApplication(), config.allowsAnonymous());
+    authorizer = new Authorizer(archive.get().getApplication(), config.allowsAnonymous());
   }
 
-  Optional<StaticPage> findPage(String path) {
-    return (script == null ? jar : script.getArchive()).findPage(path);
+  /** The worker answers for an asset if these headers change the response. */
+  Optional<StaticPage> findPage(HttpRequest request, String encodedPath, String path) {
+    boolean isPlain =
+        !request.headers().contains(HttpHeaderNames.AUTHORIZATION)
+            && !request.headers().contains(HttpHeaderNames.RANGE);
+    return (script != null && isPlain
+            ? script.findAsset(encodedPath)
+            : Optional.<StaticPage>empty())
+        .or(() -> archive.get().findPage(path));
   }
 
   TrustedProxies.Client identifyClient(Channel channel, HttpRequest request) {

@@ -16,10 +16,8 @@ import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.Outcome;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -85,7 +83,8 @@ final class HttpExchange {
       return;
     }
     boolean isHealthCheck = path.equals("/ready") || path.equals("/live");
-    Optional<StaticPage> page = isHealthCheck ? Optional.empty() : context.findPage(path);
+    Optional<StaticPage> page =
+        isHealthCheck ? Optional.empty() : context.findPage(request, target.path(), path);
     boolean isRead =
         request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD);
     if (script != null
@@ -106,10 +105,7 @@ final class HttpExchange {
       reply.headers().add(HttpHeaderNames.ALLOW, "GET, HEAD");
       sendReply(reply);
     } else if (page.isPresent()) {
-      HttpReply reply =
-          HttpReply.create(HttpResponseStatus.OK, page.get().contentType(), page.get().body());
-      reply.headers().set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_CACHE);
-      sendReply(reply);
+      sendReply(HttpReply.createPage(page.get(), request.headers()));
     } else {
       checkHealth(path.equals("/live"));
     }

@@ -2,6 +2,7 @@ package dev.tenure.node.gateway;
 
 import dev.tenure.api.Position;
 import dev.tenure.core.session.endpoint.InvocationResult;
+import dev.tenure.node.app.StaticPage;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.Outcome;
@@ -62,6 +63,19 @@ record HttpReply(HttpResponseStatus status, HttpHeaders headers, byte[] body) {
   static HttpReply createText(String text) {
     return create(
         HttpResponseStatus.OK, "text/plain; charset=utf-8", text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Answers 304 if the client has the page already. */
+  static HttpReply createPage(StaticPage page, HttpHeaders requestHeaders) {
+    HttpReply reply = createAnswer(HttpResponseStatus.OK.code(), page.headers(), page.body());
+    String tag = reply.headers.get(HttpHeaderNames.ETAG);
+    boolean isCached =
+        tag != null
+            && (requestHeaders.containsValue(HttpHeaderNames.IF_NONE_MATCH, tag, false)
+                || requestHeaders.containsValue(HttpHeaderNames.IF_NONE_MATCH, "W/" + tag, false));
+    return isCached
+        ? createAnswer(HttpResponseStatus.NOT_MODIFIED.code(), page.headers(), new byte[0])
+        : reply;
   }
 
   static HttpReply createFromOutcome(InvocationResult.Final outcome, String ownerName) {

@@ -4,8 +4,11 @@ import dev.tenure.api.Codec;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.Sha256;
 import dev.tenure.core.object.model.TypeOptions;
+import dev.tenure.node.app.ApplicationJar;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -13,6 +16,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -29,7 +34,13 @@ public record Bundle(Code base, @Nullable Code candidate, int candidatePercent) 
   public static final String CANDIDATE_DIRECTORY = "candidate/";
   public static final String PERCENT_NAME = "candidate-percent";
 
-  private static final int PROTOCOL_VERSION = 1;
+  /** A bundle of protocol 1 has its assets in {@code public/}, and they are all pages. */
+  private static final int MIN_PROTOCOL = 1;
+
+  private static final int MAX_PROTOCOL = 2;
+
+  /** No budget counts a bundle, so one that is deployed has at most this part of the heap. */
+  private static final int HEAP_DIVISOR = 8;
 
   /**
    * The files that a worker needs.
@@ -37,6 +48,7 @@ public record Bundle(Code base, @Nullable Code candidate, int candidatePercent) 
    * @param stubOnlyTypes the types whose {@code fetch} no client reaches, whatever their access
    */
   public record Code(
+      int protocol,
       String digest,
       SortedMap<String, byte[]> files,
       Types types,
@@ -60,6 +72,36 @@ public record Bundle(Code base, @Nullable Code candidate, int candidatePercent) 
     Code candidate = readCode(entries, CANDIDATE_DIRECTORY);
     checkSameTypes(base, candidate);
     return new Bundle(base, candidate, Integer.parseInt(Codec.STRING.decode(percent)));
+  }
+
+  /** Reads all but the assets of the bundle at {@code path}. */
+  public static Bundle read(Path path) throws IOException {
+    return read(ApplicationJar.readEntries(path, Bundle::isKeptInMemory));
+  }
+
+  static boolean isKeptInMemory(String entryName) {
+    return !AssetFiles.isContentEntry(entryName);
+  }
+
+  /** Throws unless a running node can hold the bundle at {@code path} beside its current one. */
+  static void checkFitsHeap(Path path) throws IOException {
+    long byteCount;
+    try (var zip = new ZipFile(path.toFile())) {
+      byteCount =
+          zip.stream()
+              .filter(entry -> isKeptInMemory(entry.getName()))
+              .mapToLong(ZipEntry::getSize)
+              .sum();
+    } catch (IOException e) {
+      throw new IOException("cannot load application %s: %s".formatted(path, e), e);
+    }
+    long limitBytes = Runtime.getRuntime().maxMemory() / HEAP_DIVISOR;
+    if (byteCount > limitBytes) {
+      throw new IOException(
+          ("%s needs %d bytes of the heap, and a deploy may take %d; build it with this release,"
+                  + " which keeps assets on disk, or restart the node with it")
+              .formatted(path, byteCount, limitBytes));
+    }
   }
 
   static void checkSameTypes(Code running, Code next) {
@@ -105,7 +147,10 @@ public record Bundle(Code base, @Nullable Code candidate, int candidatePercent) 
     entries.forEach(
         (path, content) -> {
           String name = path.startsWith(directory) ? path.substring(directory.length()) : "";
-          if (!name.isEmpty() && !name.startsWith("public/") && !name.startsWith("candidate")) {
+          if (!name.isEmpty()
+              && !AssetFiles.isContentEntry(name)
+              && !name.startsWith("public/")
+              && !name.startsWith("candidate")) {
             files.put(name, content);
           }
         });
@@ -114,11 +159,11 @@ public record Bundle(Code base, @Nullable Code candidate, int candidatePercent) 
       throw new IllegalArgumentException("it is no bundle from tenure build");
     }
     JsonNode manifest = JsonMapper.shared().readTree(encoded);
-    int version = manifest.path("protocol").intValue(0);
-    if (version != PROTOCOL_VERSION) {
+    int protocol = manifest.path("protocol").intValue(0);
+    if (protocol < MIN_PROTOCOL || protocol > MAX_PROTOCOL) {
       throw new IllegalArgumentException(
-          "the bundle has protocol %d, and this node needs %d; run tenure build again"
-              .formatted(version, PROTOCOL_VERSION));
+          "the bundle has protocol %d, and this node needs %d to %d; run tenure build again"
+              .formatted(protocol, MIN_PROTOCOL, MAX_PROTOCOL));
     }
     var accessByType = new TreeMap<String, String>();
     var stubOnlyTypes = new HashSet<String>();
@@ -138,6 +183,7 @@ public record Bundle(Code base, @Nullable Code candidate, int candidatePercent) 
             manifest.path("handlesRestore").booleanValue(false),
             manifest.path("tracksConnections").booleanValue(false));
     return new Code(
+        protocol,
         digest,
         files,
         new Types(accessByType, options),

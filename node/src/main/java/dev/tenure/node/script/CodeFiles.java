@@ -17,11 +17,13 @@ import java.util.Map;
 final class CodeFiles {
   private final Path directory;
   private final Map<String, byte[]> contentByName;
+  private final AssetFiles assets;
 
   /** A version may be deployed again while its earlier workers finish, so each has a number. */
-  CodeFiles(Path parent, int number, Bundle.Code code) {
+  CodeFiles(Path parent, int number, Path bundlePath, Bundle.Code code) {
     this.directory = parent.resolve(code.digest() + "-" + number);
     this.contentByName = code.files();
+    this.assets = new AssetFiles(bundlePath, code, directory);
   }
 
   /**
@@ -48,6 +50,10 @@ final class CodeFiles {
     return directory;
   }
 
+  AssetFiles getAssets() {
+    return assets;
+  }
+
   /** Writes each file that is missing or differs. */
   synchronized void writeFiles() throws IOException {
     for (Map.Entry<String, byte[]> entry : contentByName.entrySet()) {
@@ -60,5 +66,6 @@ final class CodeFiles {
         Files.write(file, entry.getValue());
       }
     }
+    assets.writeFiles();
   }
 }

@@ -2,6 +2,7 @@ package dev.tenure.node.script;
 
 import dev.tenure.core.port.EventRecorder;
 import dev.tenure.core.port.Scheduler;
+import dev.tenure.node.app.StaticPage;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.disk.FileOperations;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -16,7 +18,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One version of an application's code, with workers for each shard. Thread: any but a shard. */
-record CodeVersion(String digest, Path directory, List<WorkerPool> pools) {
+record CodeVersion(
+    String digest, Path directory, Map<String, StaticPage> pages, List<WorkerPool> pools) {
   private static final Logger LOG = LoggerFactory.getLogger(CodeVersion.class);
 
   /** Writes {@code files}, and waits until all workers have loaded it. */
@@ -28,12 +31,19 @@ record CodeVersion(String digest, Path directory, List<WorkerPool> pools) {
       EventRecorder events,
       ShardWorker.Invoker invoker)
       throws IOException {
-    files.writeFiles();
+    Map<String, StaticPage> pages;
+    try {
+      files.writeFiles();
+      pages = files.getAssets().readPages();
+    } catch (IOException e) {
+      deleteFiles(files.getDirectory());
+      throw new IOException("cannot write the application to the data directory: " + e, e);
+    }
     var pools = new ArrayList<WorkerPool>();
     for (Scheduler shard : shards) {
       pools.add(new WorkerPool(config, files, pools.size(), shard, events, invoker));
     }
-    var version = new CodeVersion(digest, files.getDirectory(), List.copyOf(pools));
+    var version = new CodeVersion(digest, files.getDirectory(), pages, List.copyOf(pools));
     try {
       pools.stream()
           .map(pool -> pool.getMainWorker().start())
@@ -81,11 +91,11 @@ record CodeVersion(String digest, Path directory, List<WorkerPool> pools) {
     var _ =
         CompletableFuture.allOf(
                 pools.stream().map(WorkerPool::stop).toArray(CompletableFuture<?>[]::new))
-            .thenRunAsync(this::deleteFiles)
+            .thenRunAsync(() -> deleteFiles(directory))
             .thenRun(onStopped);
   }
 
-  private void deleteFiles() {
+  private static void deleteFiles(Path directory) {
     try {
       FileOperations.deleteRecursively(directory);
     } catch (IOException e) {

@@ -19,6 +19,7 @@ import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.session.routing.Router;
 import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.node.app.ApplicationJar;
+import dev.tenure.node.app.StaticPage;
 import dev.tenure.node.loop.ThreadClass;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
@@ -30,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -90,23 +92,26 @@ public final class ScriptApplication {
    * Makes the first deploy, and counts the workers in {@code memory} from then on. {@code
    * onUnusable} gets the cause if a worker does not start again.
    */
-  public ApplicationJar start(MemoryBudget memory, Consumer<String> onUnusable) throws IOException {
+  public void start(MemoryBudget memory, Consumer<String> onUnusable) throws IOException {
     deploy();
     ThreadClass.BACKGROUND.createThread("worker-memory", () -> countMemory(memory)).start();
     ThreadClass.BACKGROUND
         .createThread("worker-supervisor", () -> superviseWorkers(onUnusable))
         .start();
-    return getArchive();
   }
 
   /** Reads the bundle, starts workers for its new code, and moves the objects to them. */
   public synchronized void deploy() throws IOException {
     Deployment previous = deployment;
+    if (previous != null) {
+      Bundle.checkFitsHeap(path);
+    }
     var bundles = new Bundle[1];
     ApplicationJar archive =
         ApplicationJar.load(
             path,
             environment,
+            Bundle::isKeptInMemory,
             entries -> {
               bundles[0] = Bundle.read(entries);
               if (previous != null) {
@@ -137,6 +142,13 @@ public final class ScriptApplication {
   /** Returns the deployed archive, which has the static pages and the version. */
   public ApplicationJar getArchive() {
     return getDeployment().archive();
+  }
+
+  /** Returns the answer to a plain GET of {@code encodedPath}, if that needs no worker. */
+  public Optional<StaticPage> findAsset(String encodedPath) {
+    Deployment current = getDeployment();
+    return Optional.ofNullable(
+        current.getVersion(current.bundle().base()).pages().get(encodedPath));
   }
 
   public boolean hasEntry() {
@@ -199,7 +211,7 @@ public final class ScriptApplication {
   }
 
   private CodeVersion startVersion(Bundle.Code code) throws IOException {
-    var files = new CodeFiles(config.directory(), ++startedVersionCount, code);
+    var files = new CodeFiles(config.directory(), ++startedVersionCount, path, code);
     CodeVersion version =
         CodeVersion.start(
             code.digest(),

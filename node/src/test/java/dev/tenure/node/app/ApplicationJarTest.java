@@ -2,6 +2,7 @@ package dev.tenure.node.app;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.entry;
 
 import dev.tenure.api.AccessRule;
 import dev.tenure.api.Codec;
@@ -42,7 +43,8 @@ class ApplicationJarTest {
     assertThat(loader.getResourceAsStream("public/index.html")).hasContent("page");
     assertThatThrownBy(() -> loader.loadClass(HostEnvironment.class.getName()))
         .isInstanceOf(ClassNotFoundException.class);
-    assertThat(jar.findPage("/").orElseThrow().contentType()).isEqualTo("text/html; charset=utf-8");
+    assertThat(jar.findPage("/").orElseThrow().headers())
+        .contains(entry("content-type", "text/html; charset=utf-8"));
     assertThat(jar.findPage("/../public/index.html")).isEmpty();
   }
 
