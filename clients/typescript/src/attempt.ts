@@ -1,4 +1,5 @@
 import type { Refresh } from './client-frames.js';
+import type { Destination } from './destination.js';
 import { TenureError } from './errors.js';
 import { FrameSocket, type SocketListener, type SocketOptions } from './socket.js';
 import { openRefreshStandby } from './standby-refresh.js';
@@ -24,13 +25,12 @@ function createSocketId(): number {
 /** One connection to one URL: it gets a token, opens a socket, and keeps the token fresh. */
 export class Attempt {
   readonly url: URL;
-  readonly attemptNumber: number;
   /** The id in this attempt's Hello, once that is sent. */
   clientId = '';
   readonly socketId = createSocketId();
   listener: AttemptListener;
   readonly #tokens: TokenSource;
-  readonly #options: SocketOptions;
+  #options: SocketOptions;
   #socket: FrameSocket | undefined;
   #refreshStandby: FrameSocket | undefined;
   #standbyTimer: ReturnType<typeof setTimeout> | undefined;
@@ -43,7 +43,6 @@ export class Attempt {
 
   constructor(options: SocketOptions, tokens: TokenSource, listener: AttemptListener) {
     this.url = options.url;
-    this.attemptNumber = options.attemptNumber;
     this.#options = options;
     this.#tokens = tokens;
     this.listener = listener;
@@ -62,6 +61,15 @@ export class Attempt {
       });
       this.#socket = socket;
     });
+  }
+
+  get destination(): Destination {
+    return this.#options;
+  }
+
+  /** Records which node a load balancer has chosen. */
+  setNodeName(name: string): void {
+    this.#options = { ...this.#options, nodeNames: [name] };
   }
 
   get openSocket(): FrameSocket | undefined {

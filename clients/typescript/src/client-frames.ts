@@ -29,6 +29,10 @@ export type ClientFrame =
       socketId?: number;
       /** Whether the client reads `isPresenceRetained` of a Welcome. */
       acceptsPresenceDeltas?: boolean;
+      /** Whether the client follows a Route. */
+      acceptsRoutes?: boolean;
+      /** That of the last SubscriptionTicket, or empty. Without the field, the node sends none. */
+      subscriptionTicket?: Uint8Array;
     }
   | {
       type: 'send';
@@ -74,14 +78,10 @@ export function writeClientFrame(writer: ByteWriter, frame: ClientFrame): void {
       }
       body.writeString(frame.previousClientId ?? '').writeByte(frame.isStandby ? 1 : 0);
       body.writeByte(frame.isMovable ? 1 : 0).writeVarint(frame.moveTicket ?? 0);
-      if (frame.acceptsErasedReplies || frame.socketId || frame.acceptsPresenceDeltas) {
-        body.writeByte(frame.acceptsErasedReplies ? 1 : 0);
-      }
-      if (frame.socketId || frame.acceptsPresenceDeltas) {
-        body.writeVarint(frame.socketId ?? 0);
-      }
-      if (frame.acceptsPresenceDeltas) {
-        body.writeByte(1);
+      body.writeByte(frame.acceptsErasedReplies ? 1 : 0).writeVarint(frame.socketId ?? 0);
+      body.writeByte(frame.acceptsPresenceDeltas ? 1 : 0).writeByte(frame.acceptsRoutes ? 1 : 0);
+      if (frame.subscriptionTicket !== undefined) {
+        body.writeBytes(frame.subscriptionTicket);
       }
       break;
     case 'activate':

@@ -538,6 +538,8 @@ export class TenureClient extends Emitter<ClientEvents> {
       case 'pong':
       case 'ready':
       case 'move':
+      case 'route':
+      case 'subscriptionTicket':
         return;
     }
   }

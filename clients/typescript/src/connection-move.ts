@@ -1,7 +1,7 @@
 import type { Attempt, AttemptListener } from './attempt.js';
+import type { Destination } from './destination.js';
 import type { FrameOfType, ServerFrame } from './server-frames.js';
 import type { FrameSocket } from './socket.js';
-import type { Destination } from './url-selector.js';
 
 const MAX_HELD_FRAME_COUNT = 16_384;
 

@@ -1,14 +1,16 @@
 import { Attempt, type AttemptListener } from './attempt.js';
 import type { Hello } from './client-frames.js';
 import { ConnectionMove } from './connection-move.js';
+import { getNodeKey, type Destination } from './destination.js';
 import { TenureError } from './errors.js';
+import { addFailoverListener, reportFailover } from './failover-notices.js';
 import type { ClientOptions } from './options.js';
 import { RefusalPolicy, type RefusalContext } from './refusal-policy.js';
 import { RoundTripEstimate } from './round-trip-estimate.js';
 import type { FrameOfType, ServerFrame } from './server-frames.js';
 import type { FrameSocket } from './socket.js';
 import type { TokenSource } from './token-source.js';
-import { UrlSelector, type Destination } from './url-selector.js';
+import { UrlSelector } from './url-selector.js';
 
 export interface ConnectorListener {
   createHello(token: string): Hello;
@@ -64,6 +66,11 @@ export class Connector {
   /** The last id under which the object may have a connection of this client. */
   #connectedClientId = '';
   #connectionId = 0;
+  #ownerName = '';
+  /** The key of the silent node whose socket a hedge has replaced, until the next Welcome. */
+  #replacedNodeKey: string | undefined;
+  #removeFailoverListener: (() => void) | undefined;
+  #subscriptionTicket = new Uint8Array();
   #backoffDoublings = 0;
   #refusedHelloCount = 0;
   #refusedUpgradeCount = 0;
@@ -130,6 +137,7 @@ export class Connector {
   }
 
   stop(): void {
+    this.#removeFailoverListener?.();
     this.#cancelHedge();
     this.#cancelMove();
     this.#primary?.close();
@@ -156,14 +164,13 @@ export class Connector {
     this.#hedgeCount += primary === undefined ? 0 : 1;
     const destination =
       primary !== undefined && this.#isHedgeControl
-        ? { url: primary.url, attemptNumber: primary.attemptNumber }
-        : {
-            url: this.#urlSelector.selectNextUrl(this.#primary?.url),
-            attemptNumber:
-              this.#refusedHelloCount +
+        ? primary.destination
+        : this.#urlSelector.selectNext(
+            primary?.destination,
+            this.#refusedHelloCount +
               (this.#refusedUpgradeCount % UPGRADE_ROUND_SIZE) +
               this.#hedgeCount,
-          };
+          );
     const attempt: Attempt = this.#createAttempt(
       destination,
       false,
@@ -202,9 +209,13 @@ export class Connector {
     if (attempt !== this.#hedge) {
       return STALL_SHARE;
     }
+    // A silent owner's successor answers once the owner's lease is revoked, which takes up to 3 s.
+    const awaitsFailover =
+      this.socket?.isOnlyStalled !== true && attempt.destination.nodeNames !== undefined;
+    const doublings = Math.max(this.#hedgeCount - 1, awaitsFailover ? 1 : 0);
     return this.#isHedgeControl
       ? CONTROL_STALL_SHARE
-      : STALL_SHARE * 2 ** Math.min(this.#hedgeCount - 1, MAX_STALL_DOUBLINGS);
+      : STALL_SHARE * 2 ** Math.min(doublings, MAX_STALL_DOUBLINGS);
   }
 
   #handleLoss(attempt: Attempt, error: TenureError): void {
@@ -236,6 +247,9 @@ export class Connector {
       moveTicket,
       acceptsErasedReplies: true,
       acceptsPresenceDeltas: true,
+      // A listed order is the application's choice of a node.
+      acceptsRoutes: this.#options.moveToOwner !== true && this.#options.urlOrder !== 'listed',
+      subscriptionTicket: this.#subscriptionTicket,
       socketId: attempt.socketId,
     });
     if (this.#listener.hasPendingRequests()) {
@@ -251,6 +265,7 @@ export class Connector {
         this.socket.dismissStall();
       } else {
         const message = `the node is silent or stalled, and ${attempt.url.origin} answers`;
+        this.#replacedNodeKey = this.#primary && getNodeKey(this.#primary.destination);
         this.#promoteHedge(new TenureError('connection_timeout', 'unknown', message, 1));
       }
     }
@@ -270,6 +285,12 @@ export class Connector {
       attempt.activateStandby(0);
     } else if (frame.type === 'move') {
       this.#startMove(attempt, frame);
+    } else if (frame.type === 'route') {
+      this.#urlSelector.setRoute(frame.nodes);
+      attempt.setNodeName(frame.gatewayName);
+      this.#listenForFailover(attempt);
+    } else if (frame.type === 'subscriptionTicket') {
+      this.#subscriptionTicket = Uint8Array.from(frame.ticket);
     } else if (frame.type === 'change' || frame.type === 'confirm') {
       this.#lastWriteAtMillis = performance.now();
     } else if (
@@ -279,6 +300,10 @@ export class Connector {
     ) {
       this.#refusedHelloCount++;
     } else if (frame.type === 'welcome') {
+      this.#recordOwner(frame.ownerName);
+      if (!this.#isWelcomed) {
+        this.#resetRoute(attempt);
+      }
       this.#welcomedAtMillis = Math.min(this.#welcomedAtMillis, performance.now());
       this.#connectedClientId = attempt.clientId;
       this.#connectionId = frame.connectionId;
@@ -291,6 +316,27 @@ export class Connector {
       }
     }
     this.#listener.onFrame(frame);
+  }
+
+  #recordOwner(ownerName: string): void {
+    if (this.#replacedNodeKey !== undefined && !['', ownerName].includes(this.#ownerName)) {
+      reportFailover(this.#replacedNodeKey);
+    }
+    this.#replacedNodeKey = undefined;
+    this.#ownerName = ownerName;
+  }
+
+  /** The node of a new socket may send no Route. */
+  #resetRoute(primary: Attempt): void {
+    this.#urlSelector.setRoute([]);
+    this.#listenForFailover(primary);
+  }
+
+  #listenForFailover(primary: Attempt): void {
+    this.#removeFailoverListener?.();
+    this.#removeFailoverListener = addFailoverListener(getNodeKey(primary.destination), () =>
+      primary.openSocket?.probeNow(),
+    );
   }
 
   #startMove(primary: Attempt, request: FrameOfType<'move'>): void {
@@ -307,6 +353,7 @@ export class Connector {
           this.#primary = attempt;
           attempt.listener = this.#createListener(() => attempt);
           attempt.adoptNewerToken();
+          this.#resetRoute(attempt);
           this.#listener.onMoved();
           attempt.listener.onFrames(frames);
         },
@@ -319,7 +366,7 @@ export class Connector {
       },
       request,
       this.#connectionId,
-      this.#urlSelector.listDestinations(primary.url, request.isLeaving),
+      this.#urlSelector.listDestinations(primary.destination, request),
     );
     this.#move.tryNextDestination();
   }

@@ -104,7 +104,15 @@ const BODY_READERS = {
     type: 'move' as const,
     ticket: body.readVarint(),
     isLeaving: body.readBoolean(),
+    ...(body.hasRemaining() && body.readBoolean() ? { isToOwner: true } : {}),
   }),
+  83: (body: ByteReader) => ({
+    type: 'route' as const,
+    gatewayName: body.readString(),
+    /** The owner, and then the nodes that take over from it. */
+    nodes: body.readList(() => ({ name: body.readString(), addressHash: body.readVarint() })),
+  }),
+  84: (body: ByteReader) => ({ type: 'subscriptionTicket' as const, ticket: body.readBytes() }),
 };
 
 type TypeCode = keyof typeof BODY_READERS;

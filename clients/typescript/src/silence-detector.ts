@@ -53,6 +53,7 @@ export class SilenceDetector {
   #isSilent = false;
   #isStalled = false;
   #isIdle = false;
+  #isFailureLikely = false;
 
   constructor(timeoutMillis: number, roundTrip: RoundTripEstimate, listener: SilenceListener) {
     this.#timeoutMillis = timeoutMillis;
@@ -72,6 +73,7 @@ export class SilenceDetector {
 
   recordInput(): void {
     this.#hasReceivedSinceTick = true;
+    this.#isFailureLikely = false;
     this.#suspicionTickCount = TICKS_BEFORE_SUSPICION;
     if (this.#isSilent) {
       // The silence, perhaps of the client's own link, explains the wait.
@@ -96,6 +98,14 @@ export class SilenceDetector {
     if (this.#isIdle) {
       this.stop();
       this.#scheduleTick();
+    }
+  }
+
+  /** Suspects the node as quickly as with a pending call, because others have lost it. */
+  probeNow(): void {
+    this.#isFailureLikely = true;
+    if (this.#isIdle) {
+      this.#probeIdleSocket();
     }
   }
 
@@ -131,7 +141,11 @@ export class SilenceDetector {
   }
 
   #isSuspicionDue(): boolean {
-    const timeoutShare = this.#isDelayExpected ? 0.5 : this.#listener.isAwaitingAnswer() ? 0 : 0.2;
+    const timeoutShare = this.#isDelayExpected
+      ? 0.5
+      : this.#isFailureLikely || this.#listener.isAwaitingAnswer()
+        ? 0
+        : 0.2;
     return (
       this.#silentTickCount >= this.#suspicionTickCount + this.#jitterTickCount &&
       this.#silentMillis >= timeoutShare * this.#timeoutMillis

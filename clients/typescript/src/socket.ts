@@ -1,6 +1,7 @@
 import NodeWebSocket from 'ws';
 import { ByteWriter } from './bytes.js';
 import { writeClientFrame, type ClientFrame } from './client-frames.js';
+import { listOffers, type Destination } from './destination.js';
 import { TenureError } from './errors.js';
 import { FrameAssembler } from './frame-assembler.js';
 import type { RoundTripEstimate } from './round-trip-estimate.js';
@@ -14,10 +15,7 @@ const BATCH_BYTES = 32 * 1024;
 const LARGE_MESSAGE_BYTES = 8 * 1024;
 const PERMANENT_REFUSAL_STATUSES = [400, 401, 403, 413, 414];
 
-export interface SocketOptions {
-  readonly url: URL;
-  /** 0, or else it makes a hashing load balancer choose another node. */
-  readonly attemptNumber: number;
+export interface SocketOptions extends Destination {
   /** Whether the socket is the standby of a Move. */
   readonly isMove: boolean;
   /** See `SilenceDetector.isNodeStarting`. */
@@ -53,13 +51,10 @@ export class FrameSocket {
   #mayBeRefused: boolean;
 
   constructor(options: SocketOptions, listener: SocketListener) {
-    const { url, attemptNumber, isMove, timeoutMillis, roundTrip } = options;
+    const { url, isMove, timeoutMillis, roundTrip } = options;
     // In a browser bundle, `ws` is a stub. Node's own WebSocket lacks the response and `terminate`.
     const socketClass = 'terminate' in NodeWebSocket.prototype ? NodeWebSocket : WebSocket;
-    const offers = SUBPROTOCOLS.concat(
-      isMove ? 'tenure.move' : [],
-      attemptNumber > 0 ? `tenure.attempt-${attemptNumber}` : [],
-    );
+    const offers = SUBPROTOCOLS.concat(isMove ? 'tenure.move' : [], listOffers(options));
     this.#socket = new socketClass(url, offers) as WebSocket;
     this.#listener = listener;
     this.#roundTrip = roundTrip;
@@ -120,6 +115,10 @@ export class FrameSocket {
   /** Whether the socket is suspected although its node answers Pings. */
   get isOnlyStalled(): boolean {
     return this.#silenceDetector.isOnlyStalled;
+  }
+
+  probeNow(): void {
+    this.#silenceDetector.probeNow();
   }
 
   dismissStall(): void {

@@ -1,4 +1,6 @@
 import { expect, onTestFinished, test, vi } from 'vitest';
+import type { Destination } from '../src/destination.js';
+import { TenureClient } from '../src/index.js';
 import { Participants } from '../src/participants.js';
 import { UrlSelector } from '../src/url-selector.js';
 import {
@@ -7,7 +9,9 @@ import {
   createPosition,
   PRESENCE,
   READY,
+  ROUTE,
   startClient,
+  startServer,
   waitUntil,
   WELCOME,
   welcomeClient,
@@ -142,12 +146,38 @@ test('reconnects if the new socket is lost after the old one was replaced', asyn
   expect((await server.acceptConnection()).hellos[0]?.isStandby).toBe(false);
 });
 
+test('leaves a silent node for the successor in its route, and wakes its other clients', async () => {
+  const { server, url } = await startServer();
+  const connectClient = async (name: string) => {
+    const options = { urls: [url], type: 'board', name, livenessTimeoutMillis: 3_600_000 };
+    const client = new TenureClient(options);
+    onTestFinished(() => client.close());
+    const connection = await welcomeClient(server);
+    connection.sendFrame(ROUTE, 'node-1', 2, 'node-1', 0, `heir-of-${name}`, 0);
+    await connection.completeRoundTrip();
+    await connection.completeRoundTrip();
+    connection.answersPings = false;
+    return client;
+  };
+  const writer = await connectClient('a');
+  // On its own, it would suspect the node only after a fifth of its timeout.
+  await connectClient('b');
+
+  writer.send('write').catch(() => undefined);
+  const hedge = await server.acceptConnection();
+  expect(hedge.offers).toContain('tenure.node-heir-of-a');
+  hedge.sendFrame(READY);
+  hedge.sendFrame(WELCOME, 8, createPosition(0), 'heir-of-a', '');
+
+  expect((await server.acceptConnection()).offers).toContain('tenure.node-heir-of-b');
+});
+
 test('moves only to a preferred URL, unless its node is leaving', () => {
   const urls = [0, 1, 2, 3, 4].map((index) => `http://127.0.0.1:700${index}`);
   const selector = new UrlSelector({ urls, urlOrder: 'listed', type: 'board', name: 'a' });
-  const [first, second] = [selector.selectNextUrl(), selector.selectNextUrl()];
-  const listPorts = (current: URL, isLeaving: boolean) =>
-    selector.listDestinations(current, isLeaving).map(({ url }) => url.port);
+  const [first, second] = [selector.selectNext(undefined, 0), selector.selectNext(undefined, 0)];
+  const listPorts = (current: Destination, isLeaving: boolean) =>
+    selector.listDestinations(current, { isLeaving }).map(({ url }) => url.port);
 
   expect(listPorts(first, false)).toEqual([]);
   expect(listPorts(second, false)).toEqual(['7000']);

@@ -76,7 +76,9 @@ test('tries the URLs by descending score, and starts each round with the first',
     (left, right) => computeScore(right, 'board/plan') - computeScore(left, 'board/plan'),
   ).map((url) => new URL(url).port);
 
-  const ranks = Array.from({ length: 9 }, () => ports.indexOf(selector.selectNextUrl().port));
+  const ranks = Array.from({ length: 9 }, () =>
+    ports.indexOf(selector.selectNext(undefined, 0).url.port),
+  );
 
   expect(ranks).toEqual([0, 1, 2, 0, 3, 4, 0, 5, 1]);
 });

@@ -7,7 +7,7 @@ import { TenureClient, type ClientOptions } from '../src/index.js';
 import type { Position } from '../src/position.js';
 
 export const [WELCOME, CONFIRM, REJECT, RETRY, ANSWER, QUERY_ERROR] = [65, 66, 67, 68, 69, 70];
-export const CHANGE = 72;
+export const [CHANGE, ROUTE, SUBSCRIPTION_TICKET] = [72, 83, 84];
 export const [STATE, SYNCED, PRESENCE, DIVERGED, PONG, CLOSE, WINDOW, READY] = [
   71, 73, 76, 77, 78, 79, 80, 81,
 ];

@@ -151,6 +151,46 @@ describe.for(BALANCERS)('$program', (balancer) => {
     expect(response.headers).toMatchObject(headers);
   });
 
+  test('sends a request to the node that it names', async (context) => {
+    const { nodes, firstNode, objectUrl } = await startWithStubs(context);
+    const findNodeIndex = async (offers: string) => {
+      const headers = { 'sec-websocket-protocol': `tenure.v1, ${offers}` };
+      const outgoing = request(objectUrl, { headers, agent: false }).end();
+      ((await once(outgoing, 'response')) as [IncomingMessage])[0].resume();
+      return nodes.findIndex((node) => node.requests.splice(0).length > 0);
+    };
+
+    for (const index of nodes.keys()) {
+      const offers = `tenure.attempt-1, tenure.node-node-${index + 1}, tenure.next-node-2`;
+      expect(await findNodeIndex(offers)).toBe(index);
+    }
+    expect(await findNodeIndex('tenure.node-node-10')).toBe(nodes.indexOf(firstNode));
+
+    if (balancer.program === 'haproxy') {
+      firstNode.health = 'unready';
+      await balancer.waitForCheck(firstNode);
+      const downIndex = nodes.indexOf(firstNode);
+      for (const index of [...nodes.keys()].filter((each) => each !== downIndex)) {
+        const offers = `tenure.node-node-${downIndex + 1}, tenure.next-node-${index + 1}`;
+        expect(await findNodeIndex(offers)).toBe(index);
+      }
+    }
+  });
+
+  test('passes the pieces of a body as they arrive, at any size', async (context) => {
+    const { objectUrl } = await startWithStubs(context);
+    const laterBytes = 8 << 20;
+    const headers = { 'content-length': 1 + laterBytes };
+    const outgoing = request(objectUrl, { method: 'PUT', headers, agent: false });
+    onTestFinished(() => void outgoing.destroy());
+
+    outgoing.write('a');
+    const [response] = (await once(outgoing, 'response')) as [IncomingMessage];
+
+    expect(response.statusCode).toBe(200);
+    expect(String(await once(response, 'data'))).toBe('a');
+  });
+
   test('passes a header whose name has an underscore or a dot', async (context) => {
     const { firstNode, objectUrl } = await startWithStubs(context);
     const headers = { x_tenant: 'a', 'x.tenant': 'b' };

@@ -8,6 +8,7 @@ import dev.tenure.core.cluster.BucketGuard;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.EnabledFormat;
+import dev.tenure.core.cluster.membership.PeerProfiles;
 import dev.tenure.core.cluster.placement.PlacementStatus;
 import dev.tenure.core.cluster.startup.StartPhase;
 import dev.tenure.core.log.journal.JournalLoader;
@@ -48,6 +49,7 @@ public final class CoreNode {
       Ports ports,
       ClusterIdentity identity,
       Peer localPeer,
+      PeerProfiles.Profile profile,
       CoreConfig config,
       Application application,
       MemoryBudget memory) {
@@ -90,6 +92,7 @@ public final class CoreNode {
             shardSet,
             config.activation().placement(),
             application.getSchemaVersions());
+    cluster.getBalancer().setProfile(profile);
     var services =
         new NodeServices(
             identity,

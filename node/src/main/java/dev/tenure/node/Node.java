@@ -7,6 +7,7 @@ import dev.tenure.core.Readiness;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.cluster.ClusterConfig;
 import dev.tenure.core.cluster.ClusterIdentity;
+import dev.tenure.core.cluster.membership.PeerProfiles;
 import dev.tenure.core.cluster.startup.DiskIdentity;
 import dev.tenure.core.cluster.startup.StartPhase;
 import dev.tenure.core.cluster.startup.TakeoverCheck;
@@ -48,6 +49,7 @@ import dev.tenure.wire.SupportedVersions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -70,6 +72,7 @@ import tools.jackson.databind.json.JsonMapper;
  * <p>Thread: the public methods are called off the loop. {@code running} is set on the loop.
  */
 public final class Node implements AdminBackend {
+  private static final int TICKET_KEY_BYTES = 32;
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final long REPAIR_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long TAKEOVER_CHECK_TIMEOUT_MILLIS = 2000;
@@ -322,9 +325,18 @@ public final class Node implements AdminBackend {
             adapters.fingerprint());
     adapters.network().setLocalPeer(peer);
     CoreConfig coreConfig = createCoreConfig(getApplicationVersion());
+    var ticketKey = new byte[TICKET_KEY_BYTES];
+    new SecureRandom().nextBytes(ticketKey);
+    var profile = new PeerProfiles.Profile(config.computeAddressHash(), ticketKey);
     var core =
         new CoreNode(
-            adapters.ports(), cluster, peer, coreConfig, archive.get().getApplication(), memory);
+            adapters.ports(),
+            cluster,
+            peer,
+            profile,
+            coreConfig,
+            archive.get().getApplication(),
+            memory);
     BucketClient adminBucket = adapters.createAdminBucketClient();
     var registry =
         new NodeRegistry(

@@ -13,6 +13,7 @@ import dev.tenure.simulation.workload.Ledger;
 import dev.tenure.simulation.workload.SocketClient;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -85,7 +86,9 @@ class SuccessionScenarioTest {
 
     cluster.runFor(Duration.ofSeconds(7));
 
-    assertThat(readLease().getSuccession().heirs()).hasSize(5);
+    assertThat(readLease().getSuccession().heirs())
+        .extracting(Succession.Heir::diskId)
+        .containsExactlyInAnyOrderElementsOf(listDisksOfOtherZones());
   }
 
   @Test
@@ -124,7 +127,7 @@ class SuccessionScenarioTest {
 
   @Test
   void finishesOfManyHeirsShareAFewWrites() {
-    startNodes(21);
+    startNodes(30);
     cluster.getNodes().forEach(node -> node.getBucketFaults().hasS3Latency = true);
     owner.kill();
     cluster.waitUntil("the log is closed", () -> readLease().isClosed());
@@ -151,6 +154,13 @@ class SuccessionScenarioTest {
     cluster.runFor(Duration.ofSeconds(8));
 
     assertThat(readLease().getSuccession().listUnfinishedHeirs()).hasSize(1);
+  }
+
+  private List<UUID> listDisksOfOtherZones() {
+    return cluster.getNodes().stream()
+        .filter(node -> !node.getZone().equals(owner.getZone()))
+        .map(node -> node.getCore().getContext().localPeer().diskId())
+        .toList();
   }
 
   private void startNodes(int nodeCount) {

@@ -2,6 +2,7 @@ package dev.tenure.wire;
 
 import dev.tenure.api.Position;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A tenure.v1 frame from client to server. docs/reference/client-protocol.md is the specification.
@@ -18,6 +19,12 @@ public sealed interface ClientFrame {
 
   /** With a number, offered by a client that asks a hashing load balancer for another node. */
   String ATTEMPT_OFFER_PREFIX = "tenure.attempt-";
+
+  /** With a node's name, asks a load balancer for that node. */
+  String NODE_OFFER_PREFIX = "tenure.node-";
+
+  /** With a node's name, asks a load balancer for that node if the first is down. */
+  String NEXT_NODE_OFFER_PREFIX = "tenure.next-";
 
   /** Offered by the standby socket of a {@link ServerFrame.Move}, which adds no client. */
   String MOVE_OFFER = "tenure.move";
@@ -38,6 +45,9 @@ public sealed interface ClientFrame {
    *     socket's {@link Refresh} has that socket's id.
    * @param acceptsPresenceDeltas whether the client reads {@link
    *     ServerFrame.Welcome#isPresenceRetained}
+   * @param acceptsRoutes whether the client follows a {@link ServerFrame.Route}
+   * @param subscriptionTicket the last {@link ServerFrame.SubscriptionTicket}; empty before the
+   *     first; null if the client accepts none
    */
   record Hello(
       String clientId,
@@ -52,8 +62,63 @@ public sealed interface ClientFrame {
       long moveTicket,
       boolean acceptsErasedReplies,
       long socketId,
-      boolean acceptsPresenceDeltas)
+      boolean acceptsPresenceDeltas,
+      boolean acceptsRoutes,
+      byte @Nullable [] subscriptionTicket)
       implements ClientFrame {
+    /** Returns this Hello with the fields that follow {@code acceptsPresenceDeltas}. */
+    public Hello withResumption(boolean acceptsRoutes, byte @Nullable [] subscriptionTicket) {
+      return new Hello(
+          clientId,
+          token,
+          lastPosition,
+          confirmedThrough,
+          resendAgeMillis,
+          mirrors,
+          previousClientId,
+          isStandby,
+          isMovable,
+          moveTicket,
+          acceptsErasedReplies,
+          socketId,
+          acceptsPresenceDeltas,
+          acceptsRoutes,
+          subscriptionTicket);
+    }
+
+    /** Creates a Hello of a client that accepts neither routes nor subscription tickets. */
+    public Hello(
+        String clientId,
+        String token,
+        Position lastPosition,
+        long confirmedThrough,
+        long resendAgeMillis,
+        List<Mirror> mirrors,
+        String previousClientId,
+        boolean isStandby,
+        boolean isMovable,
+        long moveTicket,
+        boolean acceptsErasedReplies,
+        long socketId,
+        boolean acceptsPresenceDeltas) {
+      this(
+          clientId,
+          token,
+          lastPosition,
+          confirmedThrough,
+          resendAgeMillis,
+          mirrors,
+          previousClientId,
+          isStandby,
+          isMovable,
+          moveTicket,
+          acceptsErasedReplies,
+          socketId,
+          acceptsPresenceDeltas,
+          false,
+          null);
+    }
+
     /** Creates a Hello without a {@code socketId}, which accepts no presence deltas. */
     public Hello(
         String clientId,

@@ -123,7 +123,9 @@ public final class ClientFrameCodec {
     for (Mirror mirror : hello.mirrors()) {
       writer.writeString(mirror.prefix()).writePosition(mirror.position());
     }
-    boolean hasSocketId = hello.socketId() != 0 || hello.acceptsPresenceDeltas();
+    boolean hasRouteField = hello.acceptsRoutes() || hello.subscriptionTicket() != null;
+    boolean hasPresenceField = hello.acceptsPresenceDeltas() || hasRouteField;
+    boolean hasSocketId = hello.socketId() != 0 || hasPresenceField;
     boolean hasErasureField = hello.acceptsErasedReplies() || hasSocketId;
     boolean hasMoveFields = hello.isMovable() || hello.moveTicket() != 0 || hasErasureField;
     if (hello.isStandby() || !hello.previousClientId().isEmpty() || hasMoveFields) {
@@ -138,8 +140,14 @@ public final class ClientFrameCodec {
     if (hasSocketId) {
       writer.writeVarint(hello.socketId());
     }
-    if (hello.acceptsPresenceDeltas()) {
-      writer.writeBoolean(true);
+    if (hasPresenceField) {
+      writer.writeBoolean(hello.acceptsPresenceDeltas());
+    }
+    if (hasRouteField) {
+      writer.writeBoolean(hello.acceptsRoutes());
+    }
+    if (hello.subscriptionTicket() != null) {
+      writer.writeBytes(hello.subscriptionTicket());
     }
   }
 
@@ -175,6 +183,8 @@ public final class ClientFrameCodec {
         moveTicket,
         body.hasRemaining() && body.readBoolean(),
         body.hasRemaining() ? body.readVarint() : 0,
-        body.hasRemaining() && body.readBoolean());
+        body.hasRemaining() && body.readBoolean(),
+        body.hasRemaining() && body.readBoolean(),
+        body.hasRemaining() ? body.readBytes() : null);
   }
 }

@@ -57,6 +57,11 @@ public final class ClientFrameValidator {
     if (error == null) {
       error = checkText("previousClientId", hello.previousClientId(), Limits.MAX_CLIENT_ID_BYTES);
     }
+    if (error == null && hello.subscriptionTicket() != null) {
+      error =
+          checkSize(
+              "subscriptionTicket", hello.subscriptionTicket().length, Limits.MAX_TICKET_BYTES);
+    }
     return error != null ? error : checkText("token", hello.token(), Limits.MAX_TOKEN_BYTES);
   }
 

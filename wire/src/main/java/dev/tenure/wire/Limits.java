@@ -37,6 +37,7 @@ public final class Limits {
   public static final int MAX_CLIENT_ID_BYTES = 128;
   public static final int MAX_IDEMPOTENCY_KEY_BYTES = 256;
   public static final int MAX_TOKEN_BYTES = 8 * KIB;
+  public static final int MAX_TICKET_BYTES = 256;
 
   /** Subscriptions of one connection, and therefore mirrors in one Hello. */
   public static final int MAX_SUBSCRIPTIONS = 64;

@@ -119,8 +119,27 @@ public sealed interface ServerFrame {
    *
    * @param ticket for the standby's Hello; positive
    * @param isLeaving whether this socket's node stops, so that any other node is better
+   * @param isToOwner whether the destination is the owner in the last {@link Route}
    */
-  record Move(long ticket, boolean isLeaving) implements ServerFrame {}
+  record Move(long ticket, boolean isLeaving, boolean isToOwner) implements ServerFrame {
+    public Move(long ticket, boolean isLeaving) {
+      this(ticket, isLeaving, false);
+    }
+  }
+
+  /**
+   * Where the client finds the object after it has lost this socket.
+   *
+   * @param gatewayName the node that holds this socket
+   * @param nodes the owner, and then the nodes that take over from it, in order
+   */
+  record Route(String gatewayName, List<RouteNode> nodes) implements ServerFrame {}
+
+  /** Part of a Route. {@code addressHash} is that of {@link UrlScores}, or 0 if it is unknown. */
+  record RouteNode(String name, long addressHash) {}
+
+  /** Shows a later owner that the client has been subscribed. It is for the next Hello. */
+  record SubscriptionTicket(byte[] ticket) implements ServerFrame {}
 
   /** The reason for which the socket closes next. */
   record Close(HostError error) implements ServerFrame {}

@@ -45,6 +45,8 @@ public final class ServerFrameCodec {
   public static final int WINDOW = 80;
   public static final int READY = 81;
   public static final int MOVE = 82;
+  public static final int ROUTE = 83;
+  public static final int SUBSCRIPTION_TICKET = 84;
 
   private static final int PUT = 1;
   private static final int APPEND = 2;
@@ -132,7 +134,11 @@ public final class ServerFrameCodec {
       case PONG -> new Pong(body.readVarint());
       case WINDOW -> new Window(body.readVarint(), body.hasRemaining() ? body.readVarint() : 0);
       case READY -> new ServerFrame.Ready(body.hasRemaining() && body.readBoolean());
-      case MOVE -> new ServerFrame.Move(body.readVarint(), body.readBoolean());
+      case MOVE ->
+          new ServerFrame.Move(
+              body.readVarint(), body.readBoolean(), body.hasRemaining() && body.readBoolean());
+      case ROUTE -> readRouteBody(body);
+      case SUBSCRIPTION_TICKET -> new ServerFrame.SubscriptionTicket(body.readBytes());
       case CLOSE -> new Close(HostError.readFrom(body));
       default -> null;
     };
@@ -228,9 +234,21 @@ public final class ServerFrameCodec {
         }
         yield READY;
       }
-      case ServerFrame.Move(long ticket, boolean isLeaving) -> {
+      case ServerFrame.Move(long ticket, boolean isLeaving, boolean isToOwner) -> {
         writer.writeVarint(ticket).writeBoolean(isLeaving);
+        if (isToOwner) {
+          writer.writeBoolean(true);
+        }
         yield MOVE;
+      }
+      case ServerFrame.Route(String gatewayName, List<ServerFrame.RouteNode> nodes) -> {
+        writer.writeString(gatewayName).writeVarint(nodes.size());
+        nodes.forEach(node -> writer.writeString(node.name()).writeVarint(node.addressHash()));
+        yield ROUTE;
+      }
+      case ServerFrame.SubscriptionTicket(byte[] ticket) -> {
+        writer.writeBytes(ticket);
+        yield SUBSCRIPTION_TICKET;
       }
       case Close(HostError error) -> {
         error.writeTo(writer);
@@ -246,6 +264,15 @@ public final class ServerFrameCodec {
     for (Entry entry : state.entries()) {
       writer.writeString(entry.key()).writeBytes(entry.value());
     }
+  }
+
+  private static ServerFrame.Route readRouteBody(ByteReader body) {
+    String gatewayName = body.readString();
+    var nodes = new ArrayList<ServerFrame.RouteNode>();
+    for (int remaining = body.readLength(); remaining > 0; remaining--) {
+      nodes.add(new ServerFrame.RouteNode(body.readString(), body.readVarint()));
+    }
+    return new ServerFrame.Route(gatewayName, nodes);
   }
 
   private static State readStateBody(ByteReader body) {

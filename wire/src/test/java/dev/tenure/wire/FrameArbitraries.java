@@ -40,7 +40,9 @@ final class FrameArbitraries {
               random.nextBoolean() ? 0 : drawNumber(),
               random.nextBoolean(),
               random.nextBoolean() ? 0 : drawNumber(),
-              random.nextBoolean());
+              random.nextBoolean(),
+              random.nextBoolean(),
+              random.nextBoolean() ? null : drawBytes());
       case 1 -> new ClientFrame.Send(drawNumber(), drawNumber(), drawBytes());
       case 2 -> new ClientFrame.Query(drawNumber(), drawBytes());
       case 3 -> new ClientFrame.Ephemeral(drawText(), drawBytes());
@@ -51,7 +53,7 @@ final class FrameArbitraries {
   }
 
   private ServerFrame drawServerFrame() {
-    return switch (random.nextInt(18)) {
+    return switch (random.nextInt(20)) {
       case 0 ->
           new ServerFrame.Welcome(
               drawNumber(),
@@ -82,7 +84,11 @@ final class FrameArbitraries {
       case 12 -> new ServerFrame.Diverged(drawPosition());
       case 13 -> new ServerFrame.Pong(drawNumber());
       case 14 -> new ServerFrame.Window(drawNumber(), drawNumber());
-      case 16 -> new ServerFrame.Move(drawNumber(), random.nextBoolean());
+      case 16 -> new ServerFrame.Move(drawNumber(), random.nextBoolean(), random.nextBoolean());
+      case 17 ->
+          new ServerFrame.Route(
+              drawText(), drawList(() -> new ServerFrame.RouteNode(drawText(), drawNumber())));
+      case 18 -> new ServerFrame.SubscriptionTicket(drawBytes());
       case 15 -> new ServerFrame.Ready(random.nextBoolean());
       default -> new ServerFrame.Close(drawError());
     };

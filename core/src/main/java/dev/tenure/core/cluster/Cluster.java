@@ -1,5 +1,6 @@
 package dev.tenure.core.cluster;
 
+import dev.tenure.core.cluster.membership.PeerProfiles;
 import dev.tenure.core.model.FormerMember;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
@@ -23,6 +24,8 @@ public interface Cluster extends ClusterServices {
 
   /** Returns the incarnations that {@code members/} lists apart from {@link #getMembers}. */
   List<FormerMember> getFormerMembers();
+
+  PeerProfiles getProfiles();
 
   default @Nullable Member findMember(IncarnationId incarnation) {
     return getMembers().stream()

@@ -41,7 +41,7 @@ public record Succession(long epoch, List<Heir> heirs) {
    */
   public @Nullable HeirLog findHeirLog(ObjectKey objectKey, long headEpoch) {
     return heirs.stream()
-        .max(Comparator.comparingLong(heir -> Rendezvous.computeScore(objectKey, heir.diskId)))
+        .max(Comparator.comparingLong(heir -> ObjectOrder.computeScore(objectKey, heir.diskId)))
         .filter(heir -> !heir.isFinished)
         .map(heir -> new HeirLog(heir.incarnation, Math.max(headEpoch + 1, epoch)))
         .orElse(null);

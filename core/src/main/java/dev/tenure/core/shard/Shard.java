@@ -55,7 +55,9 @@ public final class Shard {
     Scheduler scheduler = ports.scheduler();
     int shardCount = node.localPeer().getShardCount();
     shards = node.shards();
-    cluster = new ShardCluster(node.localPeer(), scheduler, node.cluster());
+    cluster =
+        new ShardCluster(
+            node.localPeer(), scheduler, node.cluster(), node.balancer().getProfiles());
     Bucket bucket = node.bucketGuard().guardBucket(ports.objectBucket(), scheduler);
     var clients = new BucketClient.Factory(node.bucketLimiter(), scheduler, ports.random());
     context =

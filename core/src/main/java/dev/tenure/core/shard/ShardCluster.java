@@ -4,6 +4,7 @@ import dev.tenure.api.Position;
 import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.cluster.ClusterListener;
 import dev.tenure.core.cluster.ClusterServices;
+import dev.tenure.core.cluster.membership.PeerProfiles;
 import dev.tenure.core.log.LogPoint;
 import dev.tenure.core.log.TailPage;
 import dev.tenure.core.model.FormerMember;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardCluster implements Cluster {
   private final Peer localPeer;
   private final Scheduler scheduler;
+  private final PeerProfiles profiles;
   private final LoopBound<ClusterServices> cluster;
   private final List<ClusterListener> listeners = new ArrayList<>();
   private List<Member> members = List.of();
@@ -38,7 +40,12 @@ final class ShardCluster implements Cluster {
   private boolean mayOwnObjects;
   private @Nullable ShardLog log;
 
-  ShardCluster(Peer localPeer, Scheduler scheduler, LoopBound<ClusterServices> cluster) {
+  ShardCluster(
+      Peer localPeer,
+      Scheduler scheduler,
+      LoopBound<ClusterServices> cluster,
+      PeerProfiles profiles) {
+    this.profiles = profiles;
     this.localPeer = localPeer;
     this.scheduler = scheduler;
     this.cluster = cluster;
@@ -97,6 +104,11 @@ final class ShardCluster implements Cluster {
   @Override
   public List<FormerMember> getFormerMembers() {
     return formerMembers;
+  }
+
+  @Override
+  public PeerProfiles getProfiles() {
+    return profiles;
   }
 
   @Override

@@ -22,6 +22,7 @@ import dev.tenure.node.s3.S3Config;
 import dev.tenure.node.script.WorkerConfig;
 import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.SupportedVersions;
+import dev.tenure.wire.UrlScores;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -353,6 +354,15 @@ public final class NodeConfig {
   public HostPort getAdvertisedAddress(int boundPeerPort) {
     return Objects.requireNonNullElse(
         options.advertise, new HostPort(options.peerListen.host(), boundPeerPort));
+  }
+
+  /** Returns the hash by which a client finds this node among its URLs. */
+  public long computeAddressHash() {
+    if (options.publicUrl != null && options.publicUrl.getHost() != null) {
+      return UrlScores.computeAddressHash(options.publicUrl);
+    }
+    String host = (options.listen.isWildcard() ? getAdvertisedAddress(0) : options.listen).host();
+    return UrlScores.computeAddressHash(new HostPort(host, options.listen.port()).toString());
   }
 
   public @Nullable URI getTraceEndpoint() {

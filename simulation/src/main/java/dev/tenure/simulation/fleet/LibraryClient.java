@@ -34,6 +34,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -48,10 +49,14 @@ public final class LibraryClient implements ClientEnvironment {
   /** How long a node keeps a socket from which it receives nothing. */
   private static final Duration NODE_TIMEOUT = Duration.ofMinutes(2);
 
+  private static final URI BALANCER_URL = URI.create("http://127.0.0.2:80");
+
   /** How the client reaches the nodes. A balancer skips those that are not ready. */
   public enum Entry {
     URL_LIST,
     HASHING_BALANCER,
+    /** Like the supplied configurations, it hashes unless the client names a node. */
+    NAMING_BALANCER,
     RANDOM_BALANCER,
     FIRST_NODE
   }
@@ -154,24 +159,39 @@ public final class LibraryClient implements ClientEnvironment {
   }
 
   private List<URI> listUrls() {
-    return fleet.getNodes().stream()
-        .limit(entry == Entry.URL_LIST ? Long.MAX_VALUE : 1)
-        .map(node -> URI.create("http://127.0.0.1:" + (1 + node.getIndex())))
-        .toList();
+    if (entry != Entry.URL_LIST) {
+      return List.of(BALANCER_URL);
+    }
+    return fleet.getNodes().stream().map(SimulatedNode::getUrl).toList();
   }
 
   private SimulatedNode selectNode(URI uri, String offers) {
-    String key = objectId + offers.replaceAll(".*?(attempt-[0-9]+|$)", "$1");
     return switch (entry) {
-      case URL_LIST, FIRST_NODE -> fleet.getNodes().get(uri.getPort() - 1);
+      case URL_LIST -> fleet.getNodes().get(uri.getPort() - 1);
+      case FIRST_NODE -> fleet.getNodes().getFirst();
       case RANDOM_BALANCER -> world.drawElement(fleet.getReadyNodes());
-      case HASHING_BALANCER ->
-          fleet.getReadyNodes().stream()
-              .max(
-                  Comparator.comparingLong(
-                      node -> new SplittableRandom((node.getIndex() + key).hashCode()).nextLong()))
-              .orElseThrow();
+      case HASHING_BALANCER -> selectByHash(offers);
+      case NAMING_BALANCER ->
+          findByName(offers, ClientFrame.NODE_OFFER_PREFIX)
+              .or(() -> findByName(offers, ClientFrame.NEXT_NODE_OFFER_PREFIX))
+              .orElseGet(() -> selectByHash(offers));
     };
+  }
+
+  private Optional<SimulatedNode> findByName(String offers, String prefix) {
+    List<String> offerList = List.of(offers.split(", "));
+    return fleet.getReadyNodes().stream()
+        .filter(node -> offerList.contains(prefix + node))
+        .findFirst();
+  }
+
+  private SimulatedNode selectByHash(String offers) {
+    String key = objectId + offers.replaceAll(".*?(attempt-[0-9]+|$)", "$1");
+    return fleet.getReadyNodes().stream()
+        .max(
+            Comparator.comparingLong(
+                node -> new SplittableRandom((node.getIndex() + key).hashCode()).nextLong()))
+        .orElseThrow();
   }
 
   private Link openLink(SimulatedNode node, Link.Handler handler) {

@@ -2,6 +2,7 @@ package dev.tenure.simulation.fleet;
 
 import dev.tenure.core.CoreNode;
 import dev.tenure.core.cluster.ClusterIdentity;
+import dev.tenure.core.cluster.membership.PeerProfiles;
 import dev.tenure.core.cluster.startup.DiskIdentity;
 import dev.tenure.core.cluster.startup.FormatGate;
 import dev.tenure.core.memory.MemoryBudget;
@@ -17,6 +18,8 @@ import dev.tenure.simulation.port.SimulatedDisk;
 import dev.tenure.simulation.port.SimulatedProcess;
 import dev.tenure.simulation.port.TrafficCounts;
 import dev.tenure.simulation.port.World;
+import dev.tenure.wire.ByteWriter;
+import dev.tenure.wire.UrlScores;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -141,6 +144,10 @@ final class NodeProcess {
             ports,
             cluster,
             peer,
+            // The key is no secret here, and a draw would change the schedule of every seed.
+            new PeerProfiles.Profile(
+                UrlScores.computeAddressHash(node.getUrl()),
+                new ByteWriter().writeUuid(processId).toByteArray()),
             fleet.getConfig(),
             fleet.createApplication(processId),
             new MemoryBudget(fleet.getMemoryBudgetBytes()));

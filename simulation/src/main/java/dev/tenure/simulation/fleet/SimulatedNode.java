@@ -17,6 +17,7 @@ import dev.tenure.simulation.port.World;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.SupportedVersions;
+import java.net.URI;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -59,6 +60,11 @@ public final class SimulatedNode {
   /** Returns the machine's number in the {@link SimulatedNetwork}. */
   public int getIndex() {
     return index;
+  }
+
+  /** Returns the URL by which clients know this machine. */
+  public URI getUrl() {
+    return URI.create("http://127.0.0.1:" + (1 + index));
   }
 
   /** Takes effect at the next start. */

@@ -159,7 +159,7 @@ public class InheritanceTest extends DamageFixture {
 
   @Test
   void heirsFinishWithoutTheNoticeOfTheClose() {
-    for (int index = 0; index < 7; index++) {
+    for (int index = 0; index < 12; index++) {
       objects.fleet.addNode("zone-" + index % 3);
     }
     objects.waitUntilSettled();
@@ -173,7 +173,7 @@ public class InheritanceTest extends DamageFixture {
         .filter(node -> node.getCore().getContext().localPeer().processId().equals(closerId))
         .forEach(SimulatedNode::kill);
 
-    assertThat(readLease(log).getSuccession().heirs()).hasSize(9);
+    assertThat(readLease(log).getSuccession().heirs()).hasSize(10);
     waitForDrain(log);
   }
 

@@ -422,6 +422,8 @@ class SocketMoveTest {
 
   @Test
   void repeatsNoRoundOfMovesThatWouldExceedHalfOfTheShutdownTimeout() {
+    // An object's round asks only the sockets of its own shard.
+    objects.fleet.getNodes().forEach(node -> node.setCrowdedSocketShare(0));
     connectUsers(Entry.URL_LIST);
     LibraryClient client = users.getFirst().client;
     client.failHandshakes(Duration.ofHours(1));

@@ -72,16 +72,19 @@ class PlacementScenarioTest {
   }
 
   @Test
-  void spreadsADeadNodesObjectsOverTheFleet() {
-    var notes = new NoteFleet(5, NEVER_IDLE);
-    openObjects(notes, 200);
+  void spreadsADeadNodesObjectsOverTheOtherZones() {
+    var notes = new NoteFleet(6, NEVER_IDLE);
+    openObjects(notes, 240);
     SimulatedNode dead = notes.fleet.getNodes().getFirst();
-    List<SimulatedNode> others = notes.fleet.getNodes().subList(1, 5);
+    List<SimulatedNode> others =
+        notes.fleet.getNodes().stream()
+            .filter(node -> !node.getZone().equals(dead.getZone()))
+            .toList();
     List<Integer> before =
         others.stream().map(node -> NoteFleet.getStatus(node).residentCount()).toList();
 
     dead.kill();
-    IntStream.range(0, 200)
+    IntStream.range(0, 240)
         .forEach(
             index -> assertThat(notes.get(NoteFleet.getId(index), "index")).isEqualTo("" + index));
 

@@ -278,6 +278,8 @@ public final class ClientSession {
           ServerFrame.Presence _,
           ServerFrame.Ready _,
           ServerFrame.Move _,
+          ServerFrame.Route _,
+          ServerFrame.SubscriptionTicket _,
           ServerFrame.Pong _ -> {}
       case ServerFrame.Reject(long number, Position position, String code, String message) ->
           completeWrite(

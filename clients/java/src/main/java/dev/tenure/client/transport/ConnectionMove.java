@@ -19,7 +19,7 @@ final class ConnectionMove implements FrameSocket.Listener {
   private static final int MAX_HELD_FRAME_COUNT = 16_384;
 
   interface Host {
-    FrameSocket openStandby(NodeSelector.Destination destination, FrameSocket.Listener listener);
+    FrameSocket openStandby(Destination destination, FrameSocket.Listener listener);
 
     void sendHello(FrameSocket socket, long moveTicket);
 
@@ -32,17 +32,14 @@ final class ConnectionMove implements FrameSocket.Listener {
   private final Host host;
   private final ServerFrame.Move request;
   private final long connectionId;
-  private final Iterator<NodeSelector.Destination> destinations;
+  private final Iterator<Destination> destinations;
   private final List<ServerFrame> heldFrames = new ArrayList<>();
   private @Nullable FrameSocket standby;
   private boolean isActivated;
   private boolean isPrimaryReplaced;
 
   ConnectionMove(
-      Host host,
-      ServerFrame.Move request,
-      long connectionId,
-      List<NodeSelector.Destination> destinations) {
+      Host host, ServerFrame.Move request, long connectionId, List<Destination> destinations) {
     this.host = host;
     this.request = request;
     this.connectionId = connectionId;

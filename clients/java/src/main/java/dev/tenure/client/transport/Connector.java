@@ -6,7 +6,6 @@ import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.ServerFrame;
 import io.netty.channel.EventLoop;
-import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
@@ -72,11 +71,12 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
   private ClientFrame.@Nullable Refresh refreshAfterStandbyHello;
 
   /** The silent node for which this session holds a share of the {@link HedgeBudget}. */
-  private @Nullable URI budgetedUrl;
+  private @Nullable String budgetedNodeKey;
 
   /** The silent node whose socket a hedge has replaced, until the next Welcome. */
-  private @Nullable URI replacedUrl;
+  private @Nullable String replacedNodeKey;
 
+  private Runnable removeFailoverListener = () -> {};
   private @Nullable String ownerName;
   private long connectionId;
   private long lastSocketId;
@@ -110,24 +110,25 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
 
   /** Opens the primary socket, or the hedge if there is a primary. */
   void openSocket() {
-    if (primary != null && budgetedUrl == null) {
-      if (!options
-          .hedgeBudget()
-          .tryAcquire(primary.getNodeUrl(), environment.getMonotonicNanos())) {
+    if (primary != null && budgetedNodeKey == null) {
+      String nodeKey = primary.getDestination().getNodeKey();
+      if (!options.hedgeBudget().tryAcquire(nodeKey, environment.getMonotonicNanos())) {
         nextAttempt =
             eventLoop.schedule(this::openSocket, BUDGET_POLL_MILLIS, TimeUnit.MILLISECONDS);
         return;
       }
-      budgetedUrl = primary.getNodeUrl();
+      budgetedNodeKey = nodeKey;
     }
     isHedgeControl = primary != null && primary.isOnlyStalled() && hedgeCount == 0;
-    URI primaryUrl = primary == null ? null : primary.getNodeUrl();
-    URI nodeUrl = isHedgeControl ? primaryUrl : nodeSelector.selectNextUrl(primaryUrl);
-    if (nodeUrl == null) {
+    Destination current = primary == null ? null : primary.getDestination();
+    int attemptNumber = refusedHelloCount + (primary == null ? 0 : hedgeCount + 1);
+    Destination destination =
+        isHedgeControl ? current : nodeSelector.selectNext(current, attemptNumber);
+    if (destination == null) {
       scheduleAttempt(0);
       return;
     }
-    var socket = new FrameSocket(eventLoop, options, nodeUrl, requestTarget, roundTrip, this);
+    var socket = new FrameSocket(eventLoop, options, destination, requestTarget, roundTrip, this);
     if (backoffDoublings >= RESTART_ROUND_COUNT) {
       socket.markNodeStarting();
     }
@@ -137,8 +138,7 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
       hedge = socket;
       hedgeCount++;
     }
-    socket.connect(
-        isHedgeControl ? primary.getAttemptNumber() : refusedHelloCount + hedgeCount, false);
+    socket.connect(false);
   }
 
   void reconnect(long minimumDelayMillis) {
@@ -193,11 +193,11 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
         new FrameSocket(
             eventLoop,
             options,
-            primary.getNodeUrl(),
+            primary.getDestination(),
             requestTarget,
             new RoundTripEstimate(),
             listener);
-    socket.connect(primary.getAttemptNumber(), false);
+    socket.connect(false);
     return socket;
   }
 
@@ -213,6 +213,7 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
   }
 
   void closeSockets() {
+    removeFailoverListener.run();
     closeRefreshStandby();
     cancelHedge();
     cancelMove();
@@ -233,9 +234,15 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
     if (!socket.equals(hedge)) {
       return STALL_SHARE;
     }
+    // A silent owner's successor answers once the owner's lease is revoked, which takes up to 3 s.
+    boolean awaitsFailover =
+        primary != null
+            && !primary.isOnlyStalled()
+            && !socket.getDestination().nodeNames().isEmpty();
     return isHedgeControl
         ? CONTROL_STALL_SHARE
-        : STALL_SHARE * (1 << Math.min(hedgeCount - 1, MAX_STALL_DOUBLINGS));
+        : STALL_SHARE
+            * (1 << Math.clamp(hedgeCount - 1, awaitsFailover ? 1 : 0, MAX_STALL_DOUBLINGS));
   }
 
   @Override
@@ -256,7 +263,7 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
         primary.dismissStall();
         return;
       }
-      replacedUrl = budgetedUrl;
+      replacedNodeKey = budgetedNodeKey;
       promoteHedge(
           socket, "the node is silent or stalled, and " + socket.getNodeUrl() + " answers");
       if (!socket.equals(primary)) {
@@ -267,6 +274,11 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
       case ServerFrame.Welcome welcome -> handleWelcome(socket, welcome);
       case ServerFrame.Ready _ -> socket.activateStandby(0);
       case ServerFrame.Move request -> startMove(socket, request);
+      case ServerFrame.Route route -> {
+        nodeSelector.setRoute(route);
+        socket.setNodeName(route.gatewayName());
+        listenForFailover(socket);
+      }
       case ServerFrame.Close(HostError error) -> {
         if (move == null
             || !error.hasCode(ErrorCode.CONNECTION_REPLACED)
@@ -340,11 +352,10 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
   }
 
   @Override
-  public FrameSocket openStandby(
-      NodeSelector.Destination destination, FrameSocket.Listener listener) {
+  public FrameSocket openStandby(Destination destination, FrameSocket.Listener listener) {
     var socket =
-        new FrameSocket(eventLoop, options, destination.url(), requestTarget, roundTrip, listener);
-    socket.connect(destination.attemptNumber(), true);
+        new FrameSocket(eventLoop, options, destination, requestTarget, roundTrip, listener);
+    socket.connect(true);
     return socket;
   }
 
@@ -355,9 +366,12 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
     if (!socket.equals(primary)) {
       refreshAfterStandbyHello = null;
     }
-    socket.sendHello(
-        session.createHello(
-            token, !socket.equals(primary), !options.movesToOwner(), moveTicket, ++lastSocketId));
+    boolean isMovable = !options.movesToOwner();
+    ClientFrame.Hello hello =
+        session.createHello(token, !socket.equals(primary), isMovable, moveTicket, ++lastSocketId);
+    // A random order is meant to spread an object's sockets over the nodes.
+    boolean acceptsRoutes = isMovable && options.nodeOrder() == NodeOrder.HASHED;
+    socket.sendHello(hello.withResumption(acceptsRoutes, hello.subscriptionTicket()));
   }
 
   @Override
@@ -389,7 +403,7 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
               this,
               request,
               connectionId,
-              nodeSelector.listDestinations(socket.getNodeUrl(), request.isLeaving()));
+              nodeSelector.listDestinations(socket.getDestination(), request));
       move.tryNextDestination();
     }
   }
@@ -406,10 +420,14 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
   }
 
   private void handleWelcome(FrameSocket socket, ServerFrame.Welcome welcome) {
-    if (replacedUrl != null && ownerName != null && !welcome.ownerName().equals(ownerName)) {
-      options.hedgeBudget().recordFailover(replacedUrl, environment.getMonotonicNanos());
+    if (replacedNodeKey != null && ownerName != null && !welcome.ownerName().equals(ownerName)) {
+      options.hedgeBudget().recordFailover(replacedNodeKey, environment.getMonotonicNanos());
     }
-    replacedUrl = null;
+    replacedNodeKey = null;
+    if (!session.isAttached()) {
+      nodeSelector.setRoute(null);
+      listenForFailover(socket);
+    }
     ownerName = welcome.ownerName();
     connectionId = welcome.connectionId();
     refusedHelloCount = 0;
@@ -422,6 +440,21 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
     } else {
       session.handleFrame(welcome);
     }
+  }
+
+  private void listenForFailover(FrameSocket socket) {
+    removeFailoverListener.run();
+    Runnable probe =
+        () -> {
+          if (socket.isOpen()) {
+            socket.probeNow();
+          }
+        };
+    removeFailoverListener =
+        options
+            .hedgeBudget()
+            .addFailoverListener(
+                socket.getDestination().getNodeKey(), () -> eventLoop.execute(probe));
   }
 
   private void handleClose(HostError error) {
@@ -461,9 +494,9 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
 
   private void cancelHedge() {
     hedgeCount = 0;
-    if (budgetedUrl != null) {
-      options.hedgeBudget().release(budgetedUrl);
-      budgetedUrl = null;
+    if (budgetedNodeKey != null) {
+      options.hedgeBudget().release(budgetedNodeKey);
+      budgetedNodeKey = null;
     }
     if (nextAttempt != null) {
       nextAttempt.cancel(false);

@@ -12,6 +12,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.EventLoop;
 import java.net.URI;
 import java.util.Objects;
+import java.util.StringJoiner;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -53,14 +54,13 @@ final class FrameSocket implements Link.Handler, SilenceDetector.Handler {
 
   private final EventLoop eventLoop;
   private final TransportOptions options;
-  private final URI nodeUrl;
+  private Destination destination;
   private final RoundTripEstimate roundTrip;
   private Listener listener;
   private final URI socketUri;
   private final SilenceDetector silenceDetector;
   private final long startNanos;
   private @Nullable Link link;
-  private int attemptNumber;
   private long socketId;
   private boolean isOpen;
   private boolean isActivated;
@@ -72,32 +72,28 @@ final class FrameSocket implements Link.Handler, SilenceDetector.Handler {
   FrameSocket(
       EventLoop eventLoop,
       TransportOptions options,
-      URI nodeUrl,
+      Destination destination,
       String requestTarget,
       RoundTripEstimate roundTrip,
       Listener listener) {
     this.eventLoop = eventLoop;
     this.options = options;
     this.startNanos = options.environment().getMonotonicNanos();
-    this.nodeUrl = nodeUrl;
+    this.destination = destination;
     this.roundTrip = roundTrip;
     this.listener = listener;
-    socketUri = ObjectUris.buildWebSocketUri(nodeUrl, requestTarget);
+    socketUri = ObjectUris.buildWebSocketUri(destination.url(), requestTarget);
     silenceDetector = new SilenceDetector(eventLoop, options, roundTrip, this);
   }
 
-  /** {@code attemptNumber} is 0, or else makes a hashing load balancer choose another node. */
-  void connect(int attemptNumber, boolean isMove) {
-    this.attemptNumber = attemptNumber;
+  void connect(boolean isMove) {
     silenceDetector.start();
-    String attemptOffer =
-        attemptNumber > 0 ? ", " + ClientFrame.ATTEMPT_OFFER_PREFIX + attemptNumber : "";
-    String moveOffer = isMove ? ", " + ClientFrame.MOVE_OFFER : "";
-    link =
-        options
-            .linkFactory()
-            .openLink(
-                eventLoop, socketUri, ClientFrame.SUBPROTOCOL + moveOffer + attemptOffer, this);
+    var offers = new StringJoiner(", ").add(ClientFrame.SUBPROTOCOL);
+    if (isMove) {
+      offers.add(ClientFrame.MOVE_OFFER);
+    }
+    destination.listOffers().forEach(offers::add);
+    link = options.linkFactory().openLink(eventLoop, socketUri, offers.toString(), this);
   }
 
   void markNodeStarting() {
@@ -109,11 +105,21 @@ final class FrameSocket implements Link.Handler, SilenceDetector.Handler {
   }
 
   URI getNodeUrl() {
-    return nodeUrl;
+    return destination.url();
   }
 
-  int getAttemptNumber() {
-    return attemptNumber;
+  Destination getDestination() {
+    return destination;
+  }
+
+  /** Records which node a load balancer has chosen. */
+  void setNodeName(String name) {
+    destination = destination.withNodeName(name);
+  }
+
+  /** See {@link SilenceDetector#probeNow}. */
+  void probeNow() {
+    silenceDetector.probeNow();
   }
 
   /** Returns the id in this socket's Hello. */

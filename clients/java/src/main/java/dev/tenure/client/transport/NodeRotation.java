@@ -1,10 +1,9 @@
 package dev.tenure.client.transport;
 
+import dev.tenure.wire.UrlScores;
 import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -55,23 +54,9 @@ final class NodeRotation {
   /** Returns {@code nodeUrls} with the preferred one first. */
   List<URI> sortUrls(List<URI> nodeUrls) {
     return nodeUrls.stream()
-        .map(url -> new ScoredUrl(url, computeScore(url, hashKey)))
+        .map(url -> new ScoredUrl(url, UrlScores.computeScore(url, hashKey)))
         .sorted(Comparator.comparingLong(ScoredUrl::score).reversed())
         .map(ScoredUrl::url)
         .toList();
-  }
-
-  /** FNV-1a with the finalizer of MurmurHash3. All client libraries compute the same scores. */
-  static long computeScore(URI nodeUrl, String objectId) {
-    String host = nodeUrl.getHost().toLowerCase(Locale.ROOT);
-    String path = nodeUrl.getRawPath() + (nodeUrl.getRawPath().endsWith("/") ? "" : "/");
-    String text = host + ":" + ObjectUris.getPort(nodeUrl) + path + objectId;
-    int hash = 0x811c9dc5;
-    for (byte value : text.getBytes(StandardCharsets.UTF_8)) {
-      hash = (hash ^ (value & 0xff)) * 0x01000193;
-    }
-    hash = (hash ^ (hash >>> 16)) * 0x85ebca6b;
-    hash = (hash ^ (hash >>> 13)) * 0xc2b2ae35;
-    return Integer.toUnsignedLong(hash ^ (hash >>> 16));
   }
 }

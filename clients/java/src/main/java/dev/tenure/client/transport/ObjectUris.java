@@ -47,11 +47,6 @@ public final class ObjectUris {
     return segments[2] + "/" + URLDecoder.decode(segments[3], StandardCharsets.UTF_8);
   }
 
-  static int getPort(URI url) {
-    boolean usesTls = url.getScheme().equals("https") || url.getScheme().equals("wss");
-    return url.getPort() >= 0 ? url.getPort() : usesTls ? 443 : 80;
-  }
-
   /** Appends {@code requestTarget}, an encoded path and query, to the node's URL. */
   public static URI buildWebSocketUri(URI nodeUrl, String requestTarget) {
     String base = nodeUrl.toString().replaceFirst("^http", "ws").replaceFirst("/+$", "");

@@ -31,7 +31,7 @@ final class SilenceDetector {
   private static final int MIN_TICKS_PER_TIMEOUT = 6;
 
   /** A Ping is due this often, also during a download, which delays the node's own pings. */
-  private static final long PING_INTERVAL_MILLIS = 15_000;
+  private static final long PING_INTERVAL_MILLIS = 4000;
 
   /** Twice the longest interval between the Pongs of a node that defers its answers to Pings. */
   private static final long MIN_DEFERRED_TIMEOUT_MILLIS = 3000;
@@ -71,6 +71,7 @@ final class SilenceDetector {
   private boolean isSilent;
   private boolean isStalled;
   private boolean isIdle;
+  private boolean isFailureLikely;
 
   SilenceDetector(
       EventLoop eventLoop, TransportOptions options, RoundTripEstimate roundTrip, Handler handler) {
@@ -123,6 +124,7 @@ final class SilenceDetector {
   void recordBytesReceived() {
     hasReceived = true;
     hasReceivedSinceTick = true;
+    isFailureLikely = false;
     if (isSilent) {
       // The silence, perhaps of the client's own link, explains the wait.
       endStall();
@@ -156,6 +158,14 @@ final class SilenceDetector {
   void recordCallSent() {
     if (isIdle) {
       start();
+    }
+  }
+
+  /** Suspects the node as quickly as with a pending call, because others have lost it. */
+  void probeNow() {
+    isFailureLikely = true;
+    if (isIdle) {
+      probeIdleSocket();
     }
   }
 
@@ -201,7 +211,9 @@ final class SilenceDetector {
   private boolean isSuspicionDue() {
     int tickCount = (hasReceived ? TICKS_BEFORE_SUSPICION : TICKS_PER_HANDSHAKE) + jitterTickCount;
     long minMillis =
-        isDelayExpected() ? timeoutMillis / 2 : handler.isAwaitingAnswer() ? 0 : timeoutMillis / 5;
+        isDelayExpected()
+            ? timeoutMillis / 2
+            : handler.isAwaitingAnswer() || isFailureLikely ? 0 : timeoutMillis / 5;
     return silentTickCount >= tickCount && silentMillis >= minMillis;
   }
 

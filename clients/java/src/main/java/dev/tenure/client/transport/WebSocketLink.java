@@ -1,6 +1,7 @@
 package dev.tenure.client.transport;
 
 import dev.tenure.wire.Limits;
+import dev.tenure.wire.UrlScores;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -51,7 +52,7 @@ final class WebSocketLink extends ChannelInboundHandlerAdapter implements Link {
 
   void connect(EventLoop eventLoop, @Nullable SslContext sslContext) {
     boolean secure = uri.getScheme().equals("wss");
-    int port = ObjectUris.getPort(uri);
+    int port = UrlScores.getPort(uri);
     HostResolver.SYSTEM
         .resolveHost(uri.getHost())
         .whenCompleteAsync(
@@ -100,7 +101,7 @@ final class WebSocketLink extends ChannelInboundHandlerAdapter implements Link {
   private SslHandler createTlsHandler(Channel newChannel, @Nullable SslContext sslContext)
       throws SSLException {
     SslContext context = sslContext != null ? sslContext : SslContextBuilder.forClient().build();
-    SslHandler tls = context.newHandler(newChannel.alloc(), uri.getHost(), ObjectUris.getPort(uri));
+    SslHandler tls = context.newHandler(newChannel.alloc(), uri.getHost(), UrlScores.getPort(uri));
     // Only a context from SslContextBuilder verifies the host name by itself.
     SSLParameters parameters = tls.engine().getSSLParameters();
     parameters.setEndpointIdentificationAlgorithm("HTTPS");

@@ -3,6 +3,7 @@ package dev.tenure.client.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.wire.UrlScores;
 import java.net.URI;
 import java.util.HashMap;
 import java.util.List;
@@ -21,9 +22,9 @@ final class NodeRotationTest {
     String path = ObjectUris.buildPath(new ObjectId("board", "a/b é+"));
     String objectId = ObjectUris.decodeObjectId(path + "/inner?x=1");
 
-    assertThat(NodeRotation.computeScore(URI.create("https://A.example.com"), "board/plan"))
+    assertThat(UrlScores.computeScore(URI.create("https://A.example.com"), "board/plan"))
         .isEqualTo(2936642335L);
-    assertThat(NodeRotation.computeScore(URI.create("ws://127.0.0.1:7010/base/"), objectId))
+    assertThat(UrlScores.computeScore(URI.create("ws://127.0.0.1:7010/base/"), objectId))
         .isEqualTo(1765443631L);
   }
 

@@ -20,7 +20,7 @@ final class NodeSelectorTest {
                 null,
                 movesToOwner),
             "board/a");
-    selector.selectNextUrl(null);
+    selector.selectNext(null, 0);
     return selector;
   }
 
@@ -28,10 +28,10 @@ final class NodeSelectorTest {
   void movesOnceAndAgainAfterALostSocket() {
     NodeSelector selector = createConnectedSelector("http://127.0.0.1:1", true);
     assertThat(selector.planMove(ENTRY, OWNER_URL)).isTrue();
-    assertThat(selector.selectNextUrl(null)).hasToString("ws://127.0.0.1:2");
+    assertThat(selector.selectNext(null, 0).url()).hasToString("ws://127.0.0.1:2");
     assertThat(selector.planMove(URI.create("ws://127.0.0.1:2"), OWNER_URL + "/")).isFalse();
 
-    assertThat(selector.selectNextUrl(null)).hasToString("ws://127.0.0.1:1");
+    assertThat(selector.selectNext(null, 0).url()).hasToString("ws://127.0.0.1:1");
     assertThat(selector.planMove(ENTRY, OWNER_URL)).isTrue();
   }
 
@@ -39,9 +39,9 @@ final class NodeSelectorTest {
   void staysAtAConfiguredUrlIfTheOwnerIsUnreachable() {
     NodeSelector selector = createConnectedSelector("http://127.0.0.1:1", true);
     selector.planMove(ENTRY, OWNER_URL);
-    selector.selectNextUrl(null);
+    selector.selectNext(null, 0);
 
-    assertThat(selector.selectNextUrl(null)).hasToString("ws://127.0.0.1:1");
+    assertThat(selector.selectNext(null, 0).url()).hasToString("ws://127.0.0.1:1");
     assertThat(selector.planMove(ENTRY, OWNER_URL)).isFalse();
   }
 

@@ -51,6 +51,7 @@ public final class Membership {
   private final Runnable onChanged;
   private final ArrayDeque<Long> authorizationStartNanos = new ArrayDeque<>();
   private final Map<UUID, DiskHolder> diskHolders = new HashMap<>();
+  private final PeerProfiles profiles = new PeerProfiles();
   private Map<String, Member> membersByKey = Map.of();
   private List<Member> listedOldestFirst = List.of();
   private List<Member> listedMembers = List.of();
@@ -113,6 +114,11 @@ public final class Membership {
   /** Returns the newest incarnation of each disk that is not known to be revoked, in disk order. */
   public List<Member> getActiveMembers() {
     return activeMembers;
+  }
+
+  /** Any thread may call it. */
+  public PeerProfiles getProfiles() {
+    return profiles;
   }
 
   /** Whether a log with records was revoked within {@code maxAge}, and is not drained yet. */

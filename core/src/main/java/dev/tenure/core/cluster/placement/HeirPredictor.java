@@ -5,10 +5,11 @@ import dev.tenure.core.model.FormerMember;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.ObjectOrder;
 import dev.tenure.core.model.Peer;
-import dev.tenure.core.model.Rendezvous;
 import dev.tenure.core.model.Succession;
 import dev.tenure.core.model.Succession.HeirLog;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param canHost whether a member accepts objects of the type in question
  */
-public record HeirPredictor(NodeContext context, Predicate<Member> canHost) {
+public record HeirPredictor(NodeContext context, RouteTable routes, Predicate<Member> canHost) {
   /** Returns the likely heir, or null if the log of {@code owner} has none or it is not known. */
   public @Nullable Member predictHeir(ObjectKey objectKey, IncarnationId owner) {
     return findFormerMember(owner).map(former -> predictHeir(objectKey, former)).orElse(null);
@@ -31,14 +32,23 @@ public record HeirPredictor(NodeContext context, Predicate<Member> canHost) {
   /**
    * Returns the likely heir of an object that was running recently, and whose owner is not known.
    * Clients return to the node that they have lost, so a log of this node's disk is the likeliest.
+   * Otherwise they follow their route, which ends here if this node inherits from any failed one.
    */
   public @Nullable Member predictHeirOfUnknownOwner(ObjectKey objectKey) {
-    return streamFormerMembers()
-        .filter(this::isOnLocalDisk)
+    Optional<FormerMember> restarted =
+        streamFormerMembers().filter(this::isOnLocalDisk).findFirst();
+    if (restarted.isPresent()) {
+      return predictHeir(objectKey, restarted.get());
+    }
+    List<Member> heirs =
+        streamFormerMembers()
+            .filter(this::lacksProcess)
+            .flatMap(former -> Stream.ofNullable(predictHeir(objectKey, former)))
+            .toList();
+    return heirs.stream()
+        .filter(heir -> heir.isOnDiskOf(context.cluster().getLocalPeer()))
         .findFirst()
-        .or(() -> streamFormerMembers().filter(this::lacksProcess).findFirst())
-        .map(former -> predictHeir(objectKey, former))
-        .orElse(null);
+        .orElse(heirs.isEmpty() ? null : heirs.getFirst());
   }
 
   /** Whether the heir of {@code owner} is probably a process on its disk that has yet to start. */
@@ -67,8 +77,7 @@ public record HeirPredictor(NodeContext context, Predicate<Member> canHost) {
     return context.cluster().getMembers().stream()
         .filter(member -> member.isOnDiskOf(peer) && isCandidate.test(member))
         .findAny()
-        .orElseGet(
-            () -> Rendezvous.chooseMember(objectKey, context.cluster().getMembers(), isCandidate));
+        .orElseGet(() -> ObjectOrder.chooseMember(objectKey, routes.listSuccessors(peer), canHost));
   }
 
   private Optional<FormerMember> findFormerMember(IncarnationId incarnation) {

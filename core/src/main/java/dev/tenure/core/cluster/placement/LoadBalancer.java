@@ -3,6 +3,7 @@ package dev.tenure.core.cluster.placement;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.membership.Membership;
+import dev.tenure.core.cluster.membership.PeerProfiles;
 import dev.tenure.core.cluster.placement.LoadSource.Measurement;
 import dev.tenure.core.cluster.placement.MovePlanner.Candidate;
 import dev.tenure.core.model.IncarnationId;
@@ -92,7 +93,7 @@ public final class LoadBalancer {
     deployment =
         new LoadReport.Deployment(
             context.config().applicationVersion(), context.scheduler().getWallMillis());
-    exchange = new LoadExchange(context, membership::getActiveMembers);
+    exchange = new LoadExchange(context, membership);
     starvation = new StarvationDetector(context.getNowNanos());
     returns = new ReturnSchedule(config);
     overloadDetector = new ImbalanceDetector(config);
@@ -100,6 +101,16 @@ public final class LoadBalancer {
     fillState = new FillState(config);
     recentLoads = new ExpiringMap<>(context.scheduler(), Duration.ofSeconds(10));
     lastSecondLoads = new ExpiringMap<>(context.scheduler(), Duration.ofSeconds(1));
+  }
+
+  /** Precedes the first incarnation. */
+  public void setProfile(PeerProfiles.Profile profile) {
+    exchange.setProfile(profile);
+  }
+
+  /** Any thread may call it. */
+  public PeerProfiles getProfiles() {
+    return membership.getProfiles();
   }
 
   /** Adds the shard with the next index. */
@@ -333,7 +344,7 @@ public final class LoadBalancer {
     for (LoopBound<SocketMover> socketMover : socketMovers) {
       socketMover.send(
           mover -> {
-            mover.setFilling(report.isFilling());
+            mover.startInterval(report.isFilling());
             mover.probeGroups(slice, config.reportInterval(), hasExcess);
           });
     }
@@ -376,7 +387,7 @@ public final class LoadBalancer {
             groupCount,
             schemaVersions,
             deployment);
-    exchange.publishReport(report);
+    exchange.publishReport(report, isLeaving);
     return report;
   }
 }

@@ -1,15 +1,23 @@
 package dev.tenure.core.cluster.placement;
 
 import dev.tenure.core.cluster.ClusterContext;
+import dev.tenure.core.cluster.membership.Membership;
+import dev.tenure.core.cluster.membership.PeerProfiles;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.Peer;
+import dev.tenure.core.peer.Messenger;
 import dev.tenure.core.peer.Service;
 import dev.tenure.core.port.PeerNetwork;
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ByteWriter;
+import dev.tenure.wire.PeerProtocol;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Exchanges load reports. A node sends its report to a bounded number of peers per interval, in
  * rotation, and to all of them when it joins, and when it stops or starts accepting or filling.
+ * From peer protocol 5, a report ends with whether the node is leaving, and with its profile.
  *
  * <p>Thread: the log's loop, except where a method says otherwise.
  */
@@ -25,18 +34,26 @@ final class LoadExchange {
 
   private final ClusterContext context;
   private final Supplier<List<Member>> members;
+  private final PeerProfiles profiles;
 
   /** Replaced and never modified, because the shards read it. */
   private volatile Map<IncarnationId, LoadReport> reports = Map.of();
 
+  private PeerProfiles.@Nullable Profile localProfile;
+  private boolean wasLeaving;
   private int nextPeerIndex;
 
-  LoadExchange(ClusterContext context, Supplier<List<Member>> members) {
+  LoadExchange(ClusterContext context, Membership membership) {
     this.context = context;
-    this.members = members;
-    context
-        .messenger()
-        .register(Service.PLACEMENT, (_, message) -> storeReport(LoadReport.decode(message)));
+    members = membership::getActiveMembers;
+    profiles = membership.getProfiles();
+    context.messenger().register(Service.PLACEMENT, this::handleReport);
+  }
+
+  /** Precedes the first report. */
+  void setProfile(PeerProfiles.Profile profile) {
+    localProfile = profile;
+    profiles.putProfile(context.localPeer(), profile, context.getNowNanos());
   }
 
   /** Any thread may call it. */
@@ -63,7 +80,7 @@ final class LoadExchange {
     return candidates;
   }
 
-  void publishReport(LoadReport report) {
+  void publishReport(LoadReport report, boolean isLeaving) {
     LoadReport previous = reports.get(report.incarnation());
     var retained = new LinkedHashMap<>(reports);
     retained
@@ -73,15 +90,39 @@ final class LoadExchange {
     reports = retained;
     boolean isUrgent =
         previous == null
+            || wasLeaving != isLeaving
             || previous.isAccepting() != report.isAccepting()
             || previous.isFilling() != report.isFilling();
-    context
-        .messenger()
-        .multicast(
-            selectPeers(isUrgent ? Integer.MAX_VALUE : REPORT_FAN_OUT),
-            PeerNetwork.Lane.INTERACTIVE,
-            Service.PLACEMENT,
-            report.encode());
+    wasLeaving = isLeaving;
+    PeerProfiles.Profile profile = Objects.requireNonNull(localProfile, "the node has no profile");
+    storeProfile(context.localPeer(), profile, isLeaving);
+    profiles.removeExpired(context.getNowNanos());
+    Messenger messenger = context.messenger();
+    List<Peer> peers = selectPeers(isUrgent ? Integer.MAX_VALUE : REPORT_FAN_OUT);
+    Predicate<Peer> readsProfile = peer -> messenger.sharesProtocol(peer, PeerProtocol.V5);
+    ByteWriter message = report.encode();
+    sendReport(peers.stream().filter(readsProfile.negate()).toList(), message);
+    profile.write(message.writeBoolean(isLeaving));
+    sendReport(peers.stream().filter(readsProfile).toList(), message);
+  }
+
+  private void sendReport(List<Peer> peers, ByteWriter message) {
+    context.messenger().multicast(peers, PeerNetwork.Lane.INTERACTIVE, Service.PLACEMENT, message);
+  }
+
+  private void handleReport(Peer sender, ByteReader message) {
+    storeReport(LoadReport.decode(message));
+    if (message.hasRemaining()) {
+      boolean isLeaving = message.readBoolean();
+      storeProfile(sender, PeerProfiles.Profile.read(message), isLeaving);
+    }
+  }
+
+  private void storeProfile(Peer peer, PeerProfiles.Profile profile, boolean isLeaving) {
+    profiles.putProfile(peer, profile, context.getNowNanos());
+    if (isLeaving) {
+      profiles.markLeaving(peer, context.getNowNanos());
+    }
   }
 
   private List<Peer> selectPeers(int maxCount) {

@@ -1,7 +1,7 @@
 package dev.tenure.core.cluster.placement;
 
 import dev.tenure.core.model.Member;
-import dev.tenure.core.model.Rendezvous;
+import dev.tenure.core.model.ObjectOrder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -126,7 +126,7 @@ public final class MovePlanner {
         isOverloaded
             ? BY_LOAD
             : Comparator.comparingLong(
-                each -> Rendezvous.computeScore(each.object().key(), diskId));
+                each -> ObjectOrder.computeScore(each.object().key(), diskId));
     return objects.stream()
         .sorted(BY_LOAD.reversed())
         .skip(1)

@@ -4,13 +4,14 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.ObjectOrder;
 import dev.tenure.core.model.Peer;
-import dev.tenure.core.model.Rendezvous;
 import dev.tenure.core.port.ExpiringMap;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -18,7 +19,7 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the node for an object: the first in rendezvous order that accepts it and is not
+ * Chooses the node for an object: the first in its {@link ObjectOrder} that accepts it and is not
  * overloaded. Nodes may disagree, since the head decides who owns an object.
  *
  * <p>Thread: the shard.
@@ -54,30 +55,48 @@ public final class Placement {
   }
 
   public HeirPredictor createHeirPredictor(String type) {
-    return new HeirPredictor(context, member -> canHost(member, type, 0));
+    return new HeirPredictor(context, socketMover.getRoutes(), member -> canHost(member, type, 0));
   }
 
   /** Returns the node that should activate an object, or null if no node can. */
   public @Nullable Member chooseTarget(
       ObjectKey objectKey, String type, int schemaVersion, Predicate<Member> isExcluded) {
-    List<Member> members = context.cluster().getMembers();
+    return chooseAmong(context.cluster().getMembers(), objectKey, type, schemaVersion, isExcluded);
+  }
+
+  private @Nullable Member chooseAmong(
+      List<Member> members,
+      ObjectKey objectKey,
+      String type,
+      int schemaVersion,
+      Predicate<Member> isExcluded) {
     Predicate<Member> isEligible =
         member -> !isExcluded.test(member) && canHost(member, type, schemaVersion);
     Member target =
-        Rendezvous.chooseMember(
+        ObjectOrder.chooseMember(
             objectKey, members, member -> isEligible.test(member) && !isOverloaded(member));
-    return target != null ? target : Rendezvous.chooseMember(objectKey, members, isEligible);
+    return target != null ? target : ObjectOrder.chooseMember(objectKey, members, isEligible);
   }
 
-  /** Like {@link #chooseTarget}, but prefers the node that holds most of the object's sockets. */
+  /**
+   * Returns the node for an object that leaves this one: that with most of its sockets, or else its
+   * successor, where its clients look for it, or else any.
+   */
   public @Nullable Member chooseTarget(ObjectLoad object, Predicate<Member> isExcluded) {
     String type = object.id().type();
+    List<Member> successors =
+        socketMover.getRoutes().listSuccessors(context.cluster().getLocalPeer());
     ToIntFunction<Member> countSockets =
         member -> census.countSockets(object.id(), member.peer().processId());
     return context.cluster().getMembers().stream()
         .filter(member -> countSockets.applyAsInt(member) > 0)
         .filter(member -> !isExcluded.test(member) && canHost(member, type, object.schemaVersion()))
         .max(Comparator.comparingInt(countSockets))
+        .or(
+            () ->
+                Optional.ofNullable(
+                    chooseAmong(
+                        successors, object.key(), type, object.schemaVersion(), isExcluded)))
         .orElseGet(() -> chooseTarget(object.key(), type, object.schemaVersion(), isExcluded));
   }
 
@@ -101,7 +120,8 @@ public final class Placement {
    */
   public @Nullable Member chooseSuccessor(
       ObjectKey objectKey, String type, int schemaVersion, Predicate<Member> isExcluded) {
-    long localScore = Rendezvous.computeScore(objectKey, context.cluster().getLocalPeer().diskId());
+    long localScore =
+        ObjectOrder.computeScore(objectKey, context.cluster().getLocalPeer().diskId());
     Member next =
         chooseTarget(
             objectKey,
@@ -109,7 +129,7 @@ public final class Placement {
             schemaVersion,
             isExcluded.or(
                 member ->
-                    Rendezvous.computeScore(objectKey, member.peer().diskId()) >= localScore));
+                    ObjectOrder.computeScore(objectKey, member.peer().diskId()) >= localScore));
     return next != null
         ? next
         : chooseTarget(objectKey, type, schemaVersion, isExcluded.or(this::isOnLocalDisk));

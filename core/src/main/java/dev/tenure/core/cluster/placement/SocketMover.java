@@ -3,6 +3,8 @@ package dev.tenure.core.cluster.placement;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.Peer;
+import dev.tenure.core.port.SlicedVisit;
 import dev.tenure.wire.ServerFrame;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -21,7 +23,8 @@ import java.util.function.Predicate;
  * Asks the clients of one shard to move their sockets, and admits the sockets that move here.
  *
  * <p>Only a client or its load balancer knows which node an object's name hashes to. One socket of
- * an object therefore goes first, as a probe, and the others are asked only once it has moved.
+ * an object therefore goes first, as a probe, and the others are asked only once it has moved. A
+ * client with a route needs no probe to reach the owner, or the successor of a node that leaves.
  *
  * <p>Invariant: the sockets of an object are probed only if all of them on this shard can move.
  *
@@ -32,6 +35,9 @@ public final class SocketMover {
   public interface Socket {
     /** Does nothing if the socket has closed. */
     void requestMove(ServerFrame.Move request);
+
+    /** Sends the client its route, if it follows routes and that has changed. */
+    void refreshRoute();
   }
 
   /**
@@ -71,6 +77,12 @@ public final class SocketMover {
   /** Added to a probe that may join the object's other sockets. Earlier nodes ignore it. */
   private static final long JOIN_BIT = 1L << 52;
 
+  /** Added to the tag of the only process that may admit the socket, in place of the issuer's. */
+  private static final long TARGET_BIT = 1L << 51;
+
+  /** At this many more failed moves to an owner than others, the balancer ignores names. */
+  private static final int MAX_EXCESS_RETURN_FAILURE_COUNT = 32;
+
   private record Request(Socket socket, ServerFrame.Move frame) {}
 
   /** The movable sockets of one object. */
@@ -94,6 +106,7 @@ public final class SocketMover {
   private final SocketCensus census;
   private final Map<ObjectId, Integer> fixedCounts = new HashMap<>();
   private final long ticket;
+  private final RouteTable routes;
   private final Map<ObjectId, Group> groups = new HashMap<>();
 
   /** The groups in the order of a hash, so that a sweep fills a node at an even rate. */
@@ -104,15 +117,26 @@ public final class SocketMover {
   private long arrivedTotal;
   private long departedTotal;
   private long timeoutTotal;
+  private long routeVersion;
+  private int excessReturnFailureCount;
   private boolean isFilling = true;
   private boolean isLeaving;
 
   public SocketMover(NodeContext context, SocketCensus census) {
     this.context = context;
     this.census = census;
-    UUID processId = context.cluster().getLocalPeer().processId();
+    routes = new RouteTable(context.cluster());
+    ticket = computeTicket(context.cluster().getLocalPeer());
+  }
+
+  private static long computeTicket(Peer peer) {
+    UUID processId = peer.processId();
     long bits = processId.getMostSignificantBits() ^ processId.getLeastSignificantBits();
-    ticket = 2 * (1 + Math.floorMod(bits, 1L << 50));
+    return 2 * (1 + Math.floorMod(bits, (1L << 50) - 1));
+  }
+
+  public RouteTable getRoutes() {
+    return routes;
   }
 
   public void setOverloadSignal(BooleanSupplier overloadSignal) {
@@ -161,6 +185,9 @@ public final class SocketMover {
    * lands anywhere.
    */
   public boolean admitSocket(ObjectId objectId, long moveTicket, boolean isOwner) {
+    if ((moveTicket & TARGET_BIT) != 0) {
+      return !isLeaving && (moveTicket & ~(TARGET_BIT | PROBE_BIT)) == ticket;
+    }
     boolean isJoining = (moveTicket & JOIN_BIT) != 0 && groups.containsKey(objectId);
     boolean isAdmitted =
         !isLeaving
@@ -170,7 +197,10 @@ public final class SocketMover {
     return isAdmitted;
   }
 
-  /** Asks a client that has left a silent node to return, before the object would follow it. */
+  /**
+   * Asks a client without routes that has left a silent node to return, before the object would
+   * follow it.
+   */
   public void scheduleReturn(Socket socket) {
     for (int count = 1; count <= RETURN_REQUEST_COUNT; count++) {
       context
@@ -183,6 +213,34 @@ public final class SocketMover {
                 }
               });
     }
+  }
+
+  /** Whether a move to the owner would add to an overload, or oppose the moves toward this node. */
+  public boolean shouldDelayReturn() {
+    return isFilling || isLeaving || overloadSignal.getAsBoolean();
+  }
+
+  /** Asks a forwarded socket to move to {@code owner}, unless most such requests have failed. */
+  public boolean tryRequestReturn(ObjectId objectId, Socket socket, Peer owner) {
+    if (excessReturnFailureCount >= MAX_EXCESS_RETURN_FAILURE_COUNT) {
+      return false;
+    } else if (excessReturnFailureCount == MAX_EXCESS_RETURN_FAILURE_COUNT - 1) {
+      // Further requests wait for this one's result.
+      excessReturnFailureCount++;
+    }
+    Objects.requireNonNull(groups.get(objectId)).isProbed = false;
+    // An owner of an earlier release takes the ticket for a probe, which it admits.
+    var frame = new ServerFrame.Move(computeTicket(owner) | TARGET_BIT | PROBE_BIT, false, true);
+    queueRequest(new Request(socket, frame));
+    return true;
+  }
+
+  public void recordReturnResult(boolean hasMoved) {
+    excessReturnFailureCount =
+        Math.clamp(
+            excessReturnFailureCount + (hasMoved ? -1 : 1),
+            -MAX_EXCESS_RETURN_FAILURE_COUNT,
+            MAX_EXCESS_RETURN_FAILURE_COUNT);
   }
 
   /** Admits no further socket. */
@@ -269,8 +327,20 @@ public final class SocketMover {
         groups.size(), forwardedCount, arrivedTotal, departedTotal, overloadSignal.getAsBoolean());
   }
 
-  void setFilling(boolean isFilling) {
+  /** Starts an interval of the {@link LoadBalancer}, and updates the clients' routes. */
+  void startInterval(boolean isFilling) {
     this.isFilling = isFilling;
+    // One request an interval finds out whether the balancer has been reconfigured.
+    excessReturnFailureCount =
+        Math.min(excessReturnFailureCount, MAX_EXCESS_RETURN_FAILURE_COUNT - 1);
+    long currentVersion = routes.updateVersion();
+    if (routeVersion != currentVersion) {
+      routeVersion = currentVersion;
+      SlicedVisit.forEach(
+          context.scheduler(),
+          sweepOrder.values().stream().flatMap(group -> group.movableSockets.stream()).toList(),
+          Socket::refreshRoute);
+    }
   }
 
   /**
@@ -326,10 +396,13 @@ public final class SocketMover {
   }
 
   private void requestMoves(Group group) {
-    boolean wasIdle = requests.isEmpty();
     var frame = new ServerFrame.Move(ticket, isLeaving);
-    group.movableSockets.forEach(socket -> requests.add(new Request(socket, frame)));
-    if (wasIdle && !requests.isEmpty()) {
+    group.movableSockets.forEach(socket -> queueRequest(new Request(socket, frame)));
+  }
+
+  private void queueRequest(Request request) {
+    requests.add(request);
+    if (requests.size() == 1) {
       context.scheduler().defer(this::sendRequests);
     }
   }

@@ -4,6 +4,7 @@ import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
+import dev.tenure.core.model.ObjectOrder;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.model.Pending;
 import dev.tenure.core.model.Succession;
@@ -25,7 +26,7 @@ import java.util.function.Consumer;
 
 /**
  * Finds the succession for the version that closes a lease (R22): a later process on the owner's
- * disk, which has the log and the images, or else all members that accept. An offer without an
+ * disk, which has the log and the images, or else its successors that accept. An offer without an
  * answer is repeated in each round.
  *
  * <p>Invariant: only an incarnation that serves, and has just accepted an offer, is named. So an
@@ -40,11 +41,8 @@ final class HeirSelection implements Cancellable {
   /** About the time of the final segment's upload, beside which the first round runs. */
   private static final long ROUND_NANOS = ClusterContext.TICK_NANOS;
 
-  /** The longest wait for half of the members. */
+  /** The longest wait for the successors. */
   private static final long MAJORITY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-  /** The lease lists each heir, and each lookup hashes its object with all of them. */
-  private static final int MAX_HEIR_COUNT = 64;
 
   private final RecoveryContext context;
   private final ClusterContext cluster;
@@ -115,15 +113,14 @@ final class HeirSelection implements Cancellable {
       Peer current = context.membership().findCurrentProcess(lease.owner());
       return current.equals(lease.owner()) ? List.of() : List.of(current);
     }
-    List<Peer> others =
+    List<Member> liveMembers =
         context.membership().getActiveMembers().stream()
-            .map(Member::peer)
-            .filter(
-                peer ->
-                    !peer.diskId().equals(lease.owner().diskId())
-                        && !context.detector().isLost(peer))
+            .filter(member -> !context.membership().getProfiles().isLeaving(member.peer()))
+            .filter(member -> !context.detector().isLost(member.peer()))
             .toList();
-    return others.size() <= MAX_HEIR_COUNT ? others : List.of();
+    return ObjectOrder.listSuccessors(lease.owner(), liveMembers).stream()
+        .map(Member::peer)
+        .toList();
   }
 
   private void evaluateAnswers() {
@@ -138,12 +135,13 @@ final class HeirSelection implements Cancellable {
             .flatMap(Optional::stream)
             .toList();
     long unansweredCount = candidates.stream().filter(peer -> !answers.containsKey(peer)).count();
-    // A minority would get more than twice its share of the objects.
-    if (!heirs.isEmpty() && 2 * heirs.size() >= candidates.size()) {
+    // The routes of a missing successor's objects are wrong, so about two thirds are awaited.
+    if (!heirs.isEmpty() && heirs.size() >= (2 * candidates.size() + 1) / 3) {
       complete(heirs);
     } else if (isOfferingToAll) {
       if (unansweredCount == 0 || getPhaseNanos() >= MAJORITY_TIMEOUT_NANOS) {
-        complete(List.of());
+        // A minority would get more than twice its share of the objects.
+        complete(2 * heirs.size() >= candidates.size() ? heirs : List.of());
       }
     } else if (!mayRestartAccept(candidates.isEmpty(), unansweredCount > 0)) {
       isOfferingToAll = true;

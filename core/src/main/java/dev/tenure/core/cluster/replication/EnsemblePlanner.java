@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when the ensemble changes, and to what: it adds missing followers, removes failed
  * followers, replaces slow ones, adds a missing zone at once, and moves to the preferred followers
- * once the membership is quiet.
+ * once the membership is quiet. It recruits no node that is leaving.
  *
  * <p>Thread: the log's loop.
  */
@@ -44,6 +44,7 @@ final class EnsemblePlanner {
 
   private long nextCopyId = LOCAL_COPY_ID + 1;
   private List<Member> rankedMembers = List.of();
+  private List<Member> leavingMembers = List.of();
   private @Nullable List<Peer> ranking;
   private long rankedNanos;
 
@@ -201,7 +202,7 @@ final class EnsemblePlanner {
   private List<Peer> listSlowSpares() {
     return rankedMembers.stream()
         .map(Member::peer)
-        .filter(peer -> slowUntilNanos.containsKey(peer) && !excludedUntilNanos.containsKey(peer))
+        .filter(peer -> slowUntilNanos.containsKey(peer) && mayRecruit(peer))
         .toList();
   }
 
@@ -216,6 +217,10 @@ final class EnsemblePlanner {
     long revocationNanos = context.config().getRevocationNanos();
     for (RemoteReplica remote : ensemble.getRemotes()) {
       Health health = remote.getHealth();
+      if (remote.isLeaving()) {
+        // A peer of protocol 4 says so only in its acknowledgements.
+        membership.getProfiles().markLeaving(remote.getPeer(), nowNanos);
+      }
       if (health == Health.SLOW) {
         slowUntilNanos.put(remote.getPeer(), nowNanos + 10 * revocationNanos);
       }
@@ -234,16 +239,26 @@ final class EnsemblePlanner {
 
   private List<Peer> getRanking(long nowNanos) {
     List<Member> members = membership.getActiveMembers();
-    if (ranking == null || !members.equals(rankedMembers)) {
+    List<Member> leaving = members.stream().filter(member -> isLeaving(member.peer())).toList();
+    if (ranking == null || !members.equals(rankedMembers) || !leaving.equals(leavingMembers)) {
       rankedMembers = members;
+      leavingMembers = leaving;
       rankedNanos = nowNanos;
       ranking =
           FollowerSelector.rankFollowers(
               context.localPeer(),
               members.stream().map(Member::peer).toList(),
-              peer -> !excludedUntilNanos.containsKey(peer) && !slowUntilNanos.containsKey(peer));
+              peer -> mayRecruit(peer) && !slowUntilNanos.containsKey(peer));
     }
     return ranking;
+  }
+
+  private boolean mayRecruit(Peer peer) {
+    return !excludedUntilNanos.containsKey(peer) && !isLeaving(peer);
+  }
+
+  private boolean isLeaving(Peer peer) {
+    return membership.getProfiles().isLeaving(peer);
   }
 
   private static boolean isPreferred(Peer peer, List<Peer> ranking) {

@@ -73,6 +73,7 @@ final class RemoteReplica implements Replica {
   private boolean isReadingEvicted;
   private boolean opened;
   private boolean refusing;
+  private boolean isLeaving;
   private boolean isUnlisted;
   private boolean probeDue = true;
 
@@ -151,6 +152,10 @@ final class RemoteReplica implements Replica {
     return startOffset;
   }
 
+  boolean isLeaving() {
+    return isLeaving;
+  }
+
   boolean isOpened() {
     return opened;
   }
@@ -209,7 +214,7 @@ final class RemoteReplica implements Replica {
   }
 
   void handleAck(AppendAck ack) {
-    refusing |= ack.leaving();
+    isLeaving |= ack.leaving();
     if (ack.status() == AppendAck.Status.REFUSED || ack.copyId() != copyId) {
       refusing |= ack.status() == AppendAck.Status.REFUSED && ack.copyId() == (opened ? 0 : copyId);
       return;
@@ -279,6 +284,7 @@ final class RemoteReplica implements Replica {
   Health getHealth() {
     long nowNanos = context.getNowNanos();
     if (refusing
+        || isLeaving
         || detector.isLost(watch, LOST_TIMEOUT_COUNT)
         || detector.hasTimedOut(nowNanos - lastProgressNanos, STALLED_TIMEOUT_COUNT)) {
       return Health.FAILED;

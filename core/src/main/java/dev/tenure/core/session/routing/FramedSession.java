@@ -119,7 +119,7 @@ final class FramedSession extends GatewaySession {
     isStandby = hello.isStandby();
     moveTicket = hello.moveTicket();
     socketId = hello.socketId();
-    mobility = new SocketMobility(context.socketMover, objectId, hello, this::sendGatewayFrame);
+    mobility = new SocketMobility(context, objectId, hello, this::sendGatewayFrame);
     mirrors = new MirrorTracker(hello.mirrors());
     lastPosition = hello.lastPosition();
     lastWriteNanos = context.scheduler.getMonotonicNanos();
@@ -293,8 +293,8 @@ final class FramedSession extends GatewaySession {
       case ServerFrameCodec.STATE -> mirrors.handleState(frame.getPrefix());
       case ServerFrameCodec.SYNCED -> mirrors.handleSynced(frame.getPrefix(), frame.getPosition());
       case ServerFrameCodec.WELCOME -> {
-        if (!isWelcomed && !isFinished()) {
-          mobility.handleFirstWelcome();
+        if (!isFinished()) {
+          mobility.handleWelcome(getOwner());
         }
         isWelcomed = true;
         hasWaitingCalls = false;

@@ -5,6 +5,7 @@ import dev.tenure.api.Principal;
 import dev.tenure.core.memory.ChargedQueue;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.model.Peer;
 import dev.tenure.core.session.admission.AdmissionWindow;
 import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.ObjectEndpoint;
@@ -47,6 +48,7 @@ abstract sealed class GatewaySession extends RoutedWork
   private final String path;
   private final String query;
   private Principal principal;
+  private Peer owner;
   private byte @Nullable [] savedState;
   private @Nullable Attachment attachment;
   private @Nullable SessionInput upstream;
@@ -104,6 +106,7 @@ abstract sealed class GatewaySession extends RoutedWork
     window = context.admission.createWindow(objectId, WINDOW_INCREMENT);
     connectionId = context.random.nextLong(1, MAX_CONNECTION_ID);
     principal = request.principal();
+    owner = context.cluster.getLocalPeer();
     path = request.path();
     query = request.query();
     output =
@@ -149,6 +152,7 @@ abstract sealed class GatewaySession extends RoutedWork
 
   @Override
   final void runLocally(ObjectEndpoint endpoint) {
+    owner = context.cluster.getLocalPeer();
     attach(
         context.localFeeds,
         attached -> endpoint.attachSession(createAttachment(), attached, context.localFeeds));
@@ -156,6 +160,7 @@ abstract sealed class GatewaySession extends RoutedWork
 
   @Override
   final void forward(OutboundLink link) {
+    owner = link.getOwner().peer();
     lastLink = link;
     lastLinkId = link.sendAttachment(this);
   }
@@ -199,6 +204,11 @@ abstract sealed class GatewaySession extends RoutedWork
       }
       forwardHeldInput(input);
     }
+  }
+
+  /** Returns the process to which the last attachment was sent. */
+  final Peer getOwner() {
+    return owner;
   }
 
   final @Nullable SessionInput getUpstream() {
