@@ -54,6 +54,8 @@ export class BoardEditor {
   readonly #confirmedLayer = new ShapeLayer(getElement('#confirmed-shapes', HTMLElement));
   readonly #pendingLayer = new ShapeLayer(getElement('#pending-shapes', HTMLElement));
   readonly #drafts = new Map<string, Draft>();
+  /** This tab's unanswered votes, by note. */
+  readonly #pendingVoteCounts = new Map<string, number>();
   /** The shapes that this tab has added, without those whose writes were held or may be lost. */
   readonly #extendableIds = new Set<string>();
   /** Those of the strokes that this tab has added, by id. */
@@ -241,6 +243,8 @@ export class BoardEditor {
       draft.bytes = applyOperation(draft.bytes, operationCode, body);
       this.#drafts.set(id, draft);
     }
+    const voteCount = operationCode === OPERATIONS.incrementCounter ? 1 : 0;
+    this.#addPendingVotes(id, voteCount);
     draft.pendingWriteCount++;
     this.#renderShape(id);
     this.#onWriteEvent();
@@ -257,9 +261,21 @@ export class BoardEditor {
       }
       this.#onWriteEvent();
     }
+    this.#addPendingVotes(id, -voteCount);
     if (--draft.pendingWriteCount === 0 && this.#drafts.get(id) === draft) {
       this.#drafts.delete(id);
       this.#renderShape(id);
+    } else if (voteCount > 0) {
+      this.#renderShape(id);
+    }
+  }
+
+  #addPendingVotes(id: string, addedCount: number): void {
+    const count = (this.#pendingVoteCounts.get(id) ?? 0) + addedCount;
+    if (count > 0) {
+      this.#pendingVoteCounts.set(id, count);
+    } else {
+      this.#pendingVoteCounts.delete(id);
     }
   }
 
@@ -284,7 +300,9 @@ export class BoardEditor {
     const voteButton = this.#confirmedLayer.getElement(id)?.querySelector('button');
     if (voteButton) {
       const voteCount = this.#counters.entries.get(this.#counters.prefix + id);
-      voteButton.textContent = `▲ ${voteCount ? decodeText(voteCount) : 0}`;
+      const pendingCount = this.#pendingVoteCounts.get(id);
+      const pendingText = pendingCount === undefined ? '' : ` (+${pendingCount} pending)`;
+      voteButton.textContent = `▲ ${voteCount ? decodeText(voteCount) : 0}${pendingText}`;
     }
     this.onShapesChange?.();
   }

@@ -23,6 +23,10 @@ export class HistorySlider {
         this.showLiveBoard();
       } else {
         this.#selectedSequence = this.#slider.valueAsNumber;
+        if (!document.body.classList.contains('past')) {
+          setText('#history-label', 'Loading history');
+          this.#liveButton.disabled = false;
+        }
         void this.#loadSelectedState();
       }
     };

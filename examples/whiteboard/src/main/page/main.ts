@@ -8,7 +8,7 @@ import { HistorySlider } from './history-slider.js';
 import { installNavigation } from './navigation.js';
 import { NoteEditor } from './note-editor.js';
 import { shortenDisplayName, showParticipants } from './participants.js';
-import { describeStatus, showStatus, watchSilence, type PageState } from './status.js';
+import { describeStatus, showLoading, showStatus, watchSilence, type PageState } from './status.js';
 import { createStoredClient, storeEdit } from './stored-client.js';
 import { installTools } from './tools.js';
 import { UndoHistory } from './undo.js';
@@ -86,6 +86,7 @@ async function startPage(): Promise<void> {
     isSilent: false,
   };
   hideUntilAdmitted(client);
+  showLoading(client);
 
   const renderStatus = (latencyMillis?: number) => {
     showStatus(...describeStatus(client, state));
@@ -170,5 +171,6 @@ addEventListener('hashchange', () => location.reload());
 startPage().catch((error: unknown) => {
   showStatus('closed', 'Disconnected');
   setText('#history-label', 'Not live');
+  setText('#loading', 'The board has not loaded');
   showNotice(describeError(error), true);
 });

@@ -1,6 +1,8 @@
 import { getElement } from './dom.js';
 import type { Point, Shape } from './shapes.js';
 
+const INPUT_METHOD_KEY_CODE = 229;
+
 interface NoteDraft {
   /** In board units. */
   readonly origin: Point;
@@ -67,10 +69,15 @@ export class NoteEditor {
     input.focus();
     input.oninput = () => this.#saveDraft(draft);
     input.onkeydown = (event) => {
+      // These keys belong to the input method. Safari ends the composition first, but sets the code.
+      // eslint-disable-next-line @typescript-eslint/no-deprecated
+      if (event.isComposing || event.keyCode === INPUT_METHOD_KEY_CODE) {
+        return;
+      }
       if (event.key === 'Escape') {
         input.value = '';
         input.blur();
-      } else if (event.key === 'Enter' && !event.shiftKey && !event.isComposing) {
+      } else if (event.key === 'Enter' && !event.shiftKey) {
         input.blur();
       }
     };

@@ -49,6 +49,21 @@ export function describeStatus(
     : ['saved', "This tab's edits confirmed"];
 }
 
+/** Tells a board that has not loaded from an empty one. */
+export function showLoading(client: TenureClient): void {
+  const element = getElement('#loading', HTMLElement);
+  const shapes = client.getMirror('shape/');
+  const render = () => (element.hidden = shapes.position !== undefined);
+  shapes.on('reset', render);
+  client.on('status', ({ error }) => {
+    if (error !== undefined) {
+      element.textContent = `The board has not loaded: ${error.message}`;
+    }
+    render();
+  });
+  render();
+}
+
 /** Queries a quiet board, and reports whether it has not answered for a whole interval. */
 export function watchSilence(client: TenureClient, onChange: (isSilent: boolean) => void): void {
   let isProbing = false;

@@ -54,7 +54,8 @@ export function installTools(
     }
   });
   board.addEventListener('pointerdown', (event) => {
-    const votedId = findVotedId(event);
+    const tool = getSelectedValue('tool');
+    const votedId = tool === 'eraser' ? undefined : findVotedId(event);
     if (votedId !== undefined && event.button === 0 && event.isPrimary) {
       trackTap(event, () => editor.voteForNote(votedId));
       return;
@@ -62,7 +63,6 @@ export function installTools(
     if (isPanGesture(event)) {
       return;
     }
-    const tool = getSelectedValue('tool');
     if (tool === 'eraser') {
       startErasing(editor, viewport, undoHistory, event);
     } else if (tool === 'note') {

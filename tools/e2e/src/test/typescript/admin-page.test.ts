@@ -1,5 +1,5 @@
 import type { Browser, Page, Route } from 'playwright-core';
-import { afterAll, beforeAll, describe, expect, test } from 'vitest';
+import { afterAll, beforeAll, describe, expect, onTestFinished, test } from 'vitest';
 import { findChromium, launchChromium } from './board-tab.js';
 import { DevCluster } from './dev-cluster.js';
 
@@ -56,7 +56,10 @@ describe.skipIf(findChromium() === undefined)('the admin page in Chromium', () =
 
   test('asks for the token, then shows a healthy fleet', async () => {
     await page.goto(cluster.getNode('node-1').adminUrl);
-    await page.fill('#token', TOKEN);
+    await page.fill('#token', 'トークン');
+    await page.click('#token-form button');
+    expect(await page.locator('#token:invalid').count()).toBe(1);
+    await page.fill('#token', ` ${TOKEN} `);
     expect(await page.isVisible('main')).toBe(false);
     await page.click('#token-form button');
     await expect.poll(() => page.textContent('#summary')).toContain('3 of 3');
@@ -71,7 +74,9 @@ describe.skipIf(findChromium() === undefined)('the admin page in Chromium', () =
     expect(await page.locator('img').count()).toBe(0);
     await page.fill('#object-form input', 'board/unused');
     await page.click('#object-form button');
-    await expect.poll(() => page.textContent('#object-form')).toContain('Not resident');
+    await expect
+      .poll(() => page.textContent('#object-form'))
+      .toContain('Not resident on any node. The bucket has no object of this name.');
     const viewUrl = `${cluster.getNode('node-1').adminUrl}/api/object-status?object=board/unused`;
     expect((await fetch(viewUrl)).status).toBe(401);
 
@@ -80,6 +85,28 @@ describe.skipIf(findChromium() === undefined)('the admin page in Chromium', () =
     await expect.poll(getLoopDelayPath).not.toBe(earlierPath);
     expect(await page.locator('[aria-label="Journal sync"] path').count()).toBe(3);
     expect(scriptErrors).toEqual([]);
+  });
+
+  test('tells a stored object from a missing one, and from a bucket that is down', async () => {
+    const readStoredState = async (object: string) => {
+      const query = new URLSearchParams({ object }).toString();
+      const response = await fetch(
+        `${cluster.getNode('node-1').adminUrl}/api/object-status?${query}`,
+        {
+          headers: { Authorization: `Bearer ${TOKEN}` },
+        },
+      );
+      return ((await response.json()) as { storedState: string }).storedState;
+    };
+    await expect
+      .poll(() => readStoredState(`board/${BOARD_NAME}`))
+      .toMatch(/has it through \d+\.\d+\.$/);
+
+    const keyPrefix = 'dev/heads/';
+    await cluster.setBucketFaults({ outage: 'error', keyPrefix });
+    onTestFinished(() => cluster.setBucketFaults({}));
+
+    expect(await readStoredState('board/unused')).toBe('The bucket could not be read.');
   });
 
   test('marks its data as stale while its own node does not answer', async () => {

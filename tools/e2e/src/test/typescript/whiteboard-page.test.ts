@@ -126,6 +126,65 @@ describe.skipIf(findChromium() === undefined)('the whiteboard page in Chromium',
     expect(tab.scriptErrors).toEqual([]);
   });
 
+  test('shows the votes that wait for their confirmation', async () => {
+    const tab = await openTab(cluster.urls[0], 'pending-votes', 'author');
+    await tab.addNote([400, 300], 'idea');
+    const button = tab.page.locator('#confirmed-shapes .note button');
+    await button.waitFor();
+    await tab.page.evaluate(() => void (WebSocket.prototype.send = () => undefined));
+
+    await button.click();
+    await button.click();
+
+    expect(await button.textContent()).toBe('▲ 0 (+2 pending)');
+    await tab.waitUntilSaved();
+    await tab.page.reload();
+    await expect.poll(() => button.textContent()).toBe('▲ 2');
+  });
+
+  test('keeps a note if Escape or Enter ends a composition', async () => {
+    const { page } = await openTab(cluster.urls[0], 'composition', 'author');
+    await page.getByText('Note', { exact: true }).click();
+    await page.mouse.click(400, 300);
+    await page.keyboard.insertText('会議');
+
+    for (const key of ['Escape', 'Enter']) {
+      await page.dispatchEvent('#note-editor', 'keydown', { key, isComposing: true });
+      await page.dispatchEvent('#note-editor', 'keydown', { key, keyCode: 229 });
+    }
+
+    expect(await page.inputValue('#note-editor')).toBe('会議');
+    expect(await page.isVisible('#note-editor')).toBe(true);
+  });
+
+  test('says that a board has not loaded while the bucket is down', async () => {
+    await cluster.setBucketFaults({ outage: 'error' });
+    onTestFinished(() => cluster.setBucketFaults({}));
+    const { page } = await BoardTab.open(browser, `${cluster.urls[0] ?? ''}/?board=unopened`);
+
+    await expect.poll(() => page.innerText('#loading')).toMatch(/^The board has not loaded: ./);
+    expect(await page.isVisible('#loading')).toBe(true);
+
+    await cluster.setBucketFaults({});
+    await expect.poll(() => page.isVisible('#loading')).toBe(false);
+  });
+
+  test('does not say "Live" while the selected history loads', async () => {
+    const tab = await openTab(cluster.urls[0], 'slow-history', 'author');
+    await tab.drag('Pen', [300, 300], [500, 300]);
+    await tab.waitUntilConfirmed();
+    await tab.page.route(
+      (url) => url.searchParams.has('at'),
+      () => undefined,
+    );
+
+    await tab.page.fill('#history', '0');
+
+    expect(await tab.page.textContent('#history-label')).toBe('Loading history');
+    await tab.page.click('#go-live');
+    expect(await tab.page.textContent('#history-label')).toBe('Live');
+  });
+
   test('asks a failed node for history only once', async () => {
     const tab = await openTab(cluster.urls[0], 'failed-history', 'author');
     let failureCount = 0;

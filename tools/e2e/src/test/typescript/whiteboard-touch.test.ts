@@ -150,10 +150,10 @@ describe.skipIf(findChromium() === undefined)('the whiteboard page on a phone', 
     expect(await stroke.evaluate((path: SVGPathElement) => path.getBBox().height)).toBe(0);
   });
 
-  test('votes once with each tool, and repeatedly from the keyboard', async () => {
+  test('votes once with each tool but the eraser, and repeatedly from the keyboard', async () => {
     const { tab, page, selectTool } = await openBoardWithNote('votes');
     const button = page.locator('#confirmed-shapes .note button');
-    for (const tool of ['Pen', 'Note', 'Eraser', 'Move']) {
+    for (const tool of ['Pen', 'Note', 'Move']) {
       await selectTool(tool);
       await button.tap();
       await button.click();
@@ -165,7 +165,14 @@ describe.skipIf(findChromium() === undefined)('the whiteboard page on a phone', 
     await page.keyboard.press('Space');
 
     await tab.waitUntilConfirmed();
-    expect(await button.textContent()).toBe('▲ 10');
+    expect(await button.textContent()).toBe('▲ 8');
+
+    await selectTool('Eraser');
+    await button.click();
+
+    await expect.poll(() => button.count()).toBe(0);
+    await page.click('#undo');
+    await expect.poll(() => button.textContent()).toBe('▲ 8');
   });
 
   test('keeps the note under an eraser that narrowly misses a stroke', async () => {

@@ -346,7 +346,8 @@ public final class Node implements AdminBackend {
             peer,
             () -> core.getContext().bucketGuard().isLost() ? List.of() : core.getLiveMembers());
     var fleet = new FleetCollector(core, adminBucket, registry, this::collectStatus);
-    var started = new Running(core, peer, registry, fleet, new ObjectViewCollector(core));
+    var started =
+        new Running(core, peer, registry, fleet, new ObjectViewCollector(core, adminBucket));
     running = started;
     core.setStartListener(phase -> handlePhaseEnd(phase, core, identity));
     core.start(journal.join(), this::stopAsRefused);
@@ -511,7 +512,8 @@ public final class Node implements AdminBackend {
     Running current = running;
     if (current == null) {
       return CompletableFuture.completedFuture(
-          new ObjectView(objectId.toString(), List.of(), List.of(config.getName())));
+          new ObjectView(
+              objectId.toString(), List.of(), List.of(config.getName()), ObjectView.UNKNOWN_STATE));
     }
     return CompletableFuture.completedFuture(objectId)
         .thenComposeAsync(current.objectViews()::collectView, adapters.loops().log());

@@ -63,7 +63,10 @@ final class StatusReport {
     if (!view.unreachableNodes().isEmpty()) {
       report.lines.add("No answer from: " + String.join(", ", view.unreachableNodes()));
     } else if (view.owners().isEmpty()) {
-      report.lines.add(view.object() + " is not resident on any node.");
+      report.lines.add(
+          view.object()
+              + " is not resident on any node. "
+              + Objects.toString(view.storedState(), ""));
     }
     return report.lines;
   }

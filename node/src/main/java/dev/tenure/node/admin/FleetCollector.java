@@ -13,6 +13,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -54,27 +55,26 @@ public final class FleetCollector {
           registry.getClusterId(),
           MemberQuery.TIMEOUT,
           bucketStatus::complete);
-      List<Peer> members = query.listPeers();
-      var answers = new ArrayList<>(query.askMembers(_ -> {}));
-      CompletableFuture<BucketStatus> reading =
-          bucketStatus.whenComplete(
-              (status, _) -> answers.addAll(askUnlistedOwners(status, members)));
+      // Afterwards, because the reading takes seconds in an outage, and answers would be outdated.
+      var answers = bucketStatus.thenApply(this::askNodes);
       List<RegisteredNode> knownDownNodes = registry.findAbsentNodes();
       collection =
           CompletableFuture.supplyAsync(
-              () -> combineAnswers(reading.join(), answers, knownDownNodes),
+              () -> combineAnswers(bucketStatus.join(), answers.join(), knownDownNodes),
               BlockingTasks.EXECUTOR);
     }
     return collection;
   }
 
   /** The bucket shows a new incarnation some seconds before this node lists it as a member. */
-  private List<CompletableFuture<Answer>> askUnlistedOwners(
-      BucketStatus status, List<Peer> members) {
+  private List<CompletableFuture<Answer>> askNodes(BucketStatus status) {
+    List<Peer> members = query.listPeers();
     Set<UUID> diskIds = members.stream().map(Peer::diskId).collect(Collectors.toSet());
-    return status.findPossiblyRunningPeers().stream()
-        .filter(peer -> !diskIds.contains(peer.diskId()))
-        .distinct()
+    Stream<Peer> unlistedOwners =
+        status.findPossiblyRunningPeers().stream()
+            .filter(peer -> !diskIds.contains(peer.diskId()))
+            .distinct();
+    return Stream.concat(members.stream(), unlistedOwners)
         .map(peer -> query.askPeer(peer, _ -> {}))
         .toList();
   }

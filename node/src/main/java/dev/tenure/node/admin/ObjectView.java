@@ -11,9 +11,12 @@ import java.util.List;
  *
  * @param owners none if no answering node has it resident, and two only while a former owner has
  *     not yet learned of its revocation
+ * @param storedState a sentence about what the bucket has under the name
  */
-public record ObjectView(String object, List<Owner> owners, List<String> unreachableNodes) {
+public record ObjectView(
+    String object, List<Owner> owners, List<String> unreachableNodes, String storedState) {
   public static final String PATH = "/api/object-status";
+  public static final String UNKNOWN_STATE = "The bucket could not be read.";
 
   public record Owner(String node, ObjectStatus status) {}
 

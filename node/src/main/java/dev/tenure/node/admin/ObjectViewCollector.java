@@ -2,26 +2,43 @@ package dev.tenure.node.admin;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.CoreNode;
+import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.monitoring.ObjectStatus;
 import dev.tenure.core.peer.Service;
+import dev.tenure.core.port.Bucket.Found;
+import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.storage.history.Fields;
+import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadState;
+import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.node.admin.MemberQuery.Answer;
 import dev.tenure.node.common.BlockingTasks;
+import dev.tenure.wire.MalformedDataException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Asks every member about one object. That needs no bucket, does not activate the object, and does
- * not wait for its handlers.
+ * Asks every member about one object. That works without the bucket, does not activate the object,
+ * and does not wait for its handlers.
  *
  * <p>Thread: the log's loop. JSON is decoded on another thread.
  */
 public final class ObjectViewCollector {
-  private final MemberQuery query;
+  private static final Duration HEAD_TIMEOUT = Duration.ofSeconds(1);
 
-  public ObjectViewCollector(CoreNode core) {
+  private final MemberQuery query;
+  private final BucketClient bucket;
+  private final Scheduler scheduler;
+
+  public ObjectViewCollector(CoreNode core, BucketClient bucket) {
+    this.bucket = bucket;
+    scheduler = core.getContext().scheduler();
     query =
         new MemberQuery(
             core,
@@ -35,12 +52,40 @@ public final class ObjectViewCollector {
   public CompletableFuture<ObjectView> collectView(ObjectId objectId) {
     List<CompletableFuture<Answer>> answers =
         query.askMembers(request -> Fields.writeObjectId(objectId, request));
-    return CompletableFuture.supplyAsync(
-        () -> combineAnswers(objectId, answers), BlockingTasks.EXECUTOR);
+    ObjectKey key = ObjectKey.of(objectId);
+    var head = new CompletableFuture<Optional<Found>>();
+    Cancellable read = bucket.get(HistoryKeys.getHeadKey(key), head::complete);
+    scheduler.schedule(
+        HEAD_TIMEOUT.toNanos(),
+        () -> {
+          if (head.cancel(false)) {
+            read.cancel();
+          }
+        });
+    return head.handleAsync(
+        (found, timeout) ->
+            combineAnswers(
+                objectId,
+                answers,
+                timeout == null ? describeHead(key, found) : ObjectView.UNKNOWN_STATE),
+        BlockingTasks.EXECUTOR);
+  }
+
+  private static String describeHead(ObjectKey key, Optional<Found> found) {
+    try {
+      Head head = found.map(stored -> Head.decode(key, stored.body())).orElse(Head.ABSENT);
+      return switch (head.getState()) {
+        case HeadState.Absent _ -> "The bucket has no object of this name.";
+        case HeadState.Tombstone _ -> "It is deleted.";
+        case HeadState.Live _ -> "The bucket has it through " + head.getLastPosition() + ".";
+      };
+    } catch (MalformedDataException e) {
+      return "Its head is damaged: " + e.getMessage();
+    }
   }
 
   private static ObjectView combineAnswers(
-      ObjectId objectId, List<CompletableFuture<Answer>> answers) {
+      ObjectId objectId, List<CompletableFuture<Answer>> answers, String storedState) {
     var owners = new ArrayList<ObjectView.Owner>();
     var unreachableNodes = new ArrayList<String>();
     for (Answer answer : answers.stream().map(CompletableFuture::join).toList()) {
@@ -52,6 +97,6 @@ public final class ObjectViewCollector {
         owners.add(new ObjectView.Owner(answer.peer().name(), status));
       }
     }
-    return new ObjectView(objectId.toString(), owners, unreachableNodes);
+    return new ObjectView(objectId.toString(), owners, unreachableNodes, storedState);
   }
 }

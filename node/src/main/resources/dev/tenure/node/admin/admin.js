@@ -163,7 +163,7 @@ function showFleet(fleet) {
   );
 }
 
-function showObject({ owners, unreachableNodes }) {
+function showObject({ owners, unreachableNodes, storedState }) {
   const rows = owners.map(({ node, status }) => ({ node, ...status, ...status.latency }));
   showTable('watched-object', rows, {
     Owner: (row) => row.node,
@@ -176,7 +176,7 @@ function showObject({ owners, unreachableNodes }) {
     Tasks: (row) => row.pendingTaskCount,
     ...STAGE_COLUMNS,
   });
-  const absence = unreachableNodes.length > 0 ? `No answer from ${unreachableNodes.join(', ')}.` : 'Not resident on any node.';
+  const absence = unreachableNodes.length > 0 ? `No answer from ${unreachableNodes.join(', ')}.` : `Not resident on any node. ${storedState}`;
   document.querySelector('#object-form output').value = rows.length > 0 ? '' : absence;
 }
 
@@ -212,14 +212,15 @@ async function refreshView(path, showAnswer) {
 /** A hidden tab does not poll, because each fleet request reads every lease. */
 async function pollForever(path, intervalMillis, showAnswer) {
   for (;;) {
+    const interval = new Promise((resolve) => setTimeout(resolve, intervalMillis));
     if (!document.hidden) await refreshView(path, showAnswer);
-    await new Promise((resolve) => setTimeout(resolve, intervalMillis));
+    await interval;
   }
 }
 
 tokenForm.addEventListener('submit', (event) => {
   event.preventDefault();
-  sessionStorage.setItem('token', document.querySelector('#token').value);
+  sessionStorage.setItem('token', document.querySelector('#token').value.trim());
   location.reload();
 });
 
