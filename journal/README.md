@@ -97,6 +97,7 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 - [Activation, handover and placement](decisions/activation-and-placement.md)
 - [Objects at their sockets](decisions/locality.md)
 - [A move with one bucket write](decisions/short-moves.md)
+- [Transfer by record: the rules, before the code](decisions/transfer-by-record.md)
 - [Objects and sockets move together](decisions/moving-sockets.md)
 - [Moves after an overload](decisions/needless-moves.md)
 - [Forwarding through a gateway, or moving to the owner](decisions/moving-to-the-owner.md)

@@ -389,7 +389,11 @@ class ReplacedHistoryTest extends MessageFixtureTest {
       Bucket.Found stored = session.readKey(key).orElseThrow();
       var finished = Json.decode(key, stored.body(), BatchRecord.class);
       var committed =
-          new BatchRecord(finished.id(), finished.command(), finished.startMillis(), BatchRecord.State.COMMITTED);
+          new BatchRecord(
+              finished.id(),
+              finished.command(),
+              finished.startMillis(),
+              BatchRecord.State.COMMITTED);
       session.writeKey(key, stored.etag(), Json.encode(committed));
     }
   }
