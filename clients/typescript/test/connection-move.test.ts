@@ -12,6 +12,7 @@ import {
   ROUTE,
   startClient,
   startServer,
+  SUBSCRIPTION_TICKET,
   waitUntil,
   WELCOME,
   welcomeClient,
@@ -154,6 +155,7 @@ test('leaves a silent node for the successor in its route, and wakes its other c
     onTestFinished(() => client.close());
     const connection = await welcomeClient(server);
     connection.sendFrame(ROUTE, 'node-1', 2, 'node-1', 0, `heir-of-${name}`, 0);
+    connection.sendFrame(SUBSCRIPTION_TICKET, `ticket-of-${name}`);
     await connection.completeRoundTrip();
     await connection.completeRoundTrip();
     connection.answersPings = false;
@@ -166,6 +168,7 @@ test('leaves a silent node for the successor in its route, and wakes its other c
   writer.send('write').catch(() => undefined);
   const hedge = await server.acceptConnection();
   expect(hedge.offers).toContain('tenure.node-heir-of-a');
+  expect(hedge.subscriptionTicket).toBe('ticket-of-a');
   hedge.sendFrame(READY);
   hedge.sendFrame(WELCOME, 8, createPosition(0), 'heir-of-a', '');
 

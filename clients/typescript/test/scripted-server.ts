@@ -34,6 +34,7 @@ export class ScriptedConnection {
   readonly activations: number[] = [];
   moveTicket = 0;
   socketId = 0;
+  subscriptionTicket = '';
   sharedSendCount = 0;
   hasWaitingCalls = false;
   answersPings = true;
@@ -68,6 +69,9 @@ export class ScriptedConnection {
       this.moveTicket = body.readVarint();
       body.readBoolean();
       this.socketId = body.readVarint();
+      body.readBoolean();
+      body.readBoolean();
+      this.subscriptionTicket = body.hasRemaining() ? body.readString() : '';
     } else if (typeCode === 2) {
       this.sends.push({
         number: body.readVarint(),

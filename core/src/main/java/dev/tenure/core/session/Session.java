@@ -3,6 +3,7 @@ package dev.tenure.core.session;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.api.Request;
+import dev.tenure.core.cluster.membership.PeerProfiles;
 import dev.tenure.core.memory.ChargedQueue;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.session.endpoint.EncodedFrame;
@@ -73,6 +74,11 @@ public final class Session implements SessionInput {
   /** No current subscription of the connection has started after this write. */
   private long subscribedSequence;
 
+  /** That of the Hello, until the first state. A turn reads it. */
+  private volatile @Nullable SubscriptionTicket ticket;
+
+  private boolean isTicketUnfenced;
+
   private @Nullable ChargedQueue<ClientFrame> heldInput;
   private @Nullable EphemeralSender ephemerals;
   private boolean isAccepted;
@@ -99,6 +105,10 @@ public final class Session implements SessionInput {
     this.clientId = attachment.hello() == null ? null : attachment.hello().clientId();
     this.acceptsErasedReplies =
         attachment.hello() != null && attachment.hello().acceptsErasedReplies();
+    this.ticket =
+        attachment.hello() == null
+            ? null
+            : SubscriptionTicket.tryDecode(attachment.hello().subscriptionTicket());
     this.principal = attachment.principal();
     this.relay = relay;
     heldInput =
@@ -232,7 +242,9 @@ public final class Session implements SessionInput {
       OptionalLong interrupted =
           table.interruptedSubscriptions.removeEntry(this, newState.prefixes());
       if (!continuedPrefixes.containsAll(added)) {
-        subscribedSequence = interrupted.orElse(snapshot.getPosition().sequence());
+        subscribedSequence =
+            interrupted.orElseGet(
+                () -> redeemTicket(newState.prefixes()).orElse(snapshot.getPosition().sequence()));
       }
       subscriptions.synchronizePrefixes(
           writer, added, mirrors, subscribedSequence, snapshot, this::fail);
@@ -243,6 +255,10 @@ public final class Session implements SessionInput {
               prefix ->
                   writer.sendFrame(new ServerFrame.Synced(prefix, snapshot.getPosition()), 0));
     }
+    if (ticket != null && newState.prefixes().isEmpty()) {
+      forgetSubscriptions();
+    }
+    ticket = null;
     mirrors = List.of();
     continuedPrefixes = List.of();
     if (!Arrays.equals(newState.presence(), oldState.presence())) {
@@ -294,6 +310,37 @@ public final class Session implements SessionInput {
     subscribedSequence = saved.position().sequence();
   }
 
+  /** Returns the Hello's ticket, whose signature is not checked yet. */
+  public @Nullable SubscriptionTicket getTicket() {
+    return ticket;
+  }
+
+  /** Notes that the ticket's connection has not changed since. Precedes {@link #applyState}. */
+  public void markTicketUnfenced() {
+    isTicketUnfenced = true;
+  }
+
+  /** Returns where the subscription to {@code prefixes} began, if the ticket shows that. */
+  private OptionalLong redeemTicket(List<String> prefixes) {
+    SubscriptionTicket presented = ticket;
+    if (presented == null || !isTicketUnfenced) {
+      return OptionalLong.empty();
+    }
+    PeerProfiles.Profile issuer =
+        table.context.node().cluster().getProfiles().findProfile(presented.issuerId());
+    var subject =
+        new SubscriptionTicket.Subject(table.objectId, principal.name(), getClientId(), prefixes);
+    if (issuer == null
+        || table.context.scheduler().getWallMillis() >= presented.expiresMillis()
+        || presented.position().epoch() <= handler.getDeletedEpoch()
+        || !table.interruptedSubscriptions.acceptsTicket(this)
+        || !presented.isSignedFor(issuer.ticketKey(), subject)) {
+      return OptionalLong.empty();
+    }
+    table.context.events().recordEvent("subscription_ticket_redeemed");
+    return OptionalLong.of(presented.position().sequence());
+  }
+
   /** Takes over the subscriptions of {@code predecessor}, and its presence without a frame. */
   public void inheritConnection(Session predecessor) {
     continuedPrefixes = predecessor.state.prefixes();
@@ -335,7 +382,7 @@ public final class Session implements SessionInput {
 
   /** Makes the client's next socket a new subscriber. */
   public void forgetSubscriptions() {
-    table.interruptedSubscriptions.removeEntry(this, List.of());
+    table.interruptedSubscriptions.forgetClient(this);
   }
 
   public void endAsDiverged(Position survivingPosition) {

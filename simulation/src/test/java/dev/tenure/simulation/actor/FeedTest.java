@@ -20,8 +20,10 @@ import dev.tenure.wire.ServerFrameCodec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +44,7 @@ class FeedTest {
                   connection.setPresence(new byte[0]);
                 }
               });
+  private final Map<Integer, byte[]> tickets = new HashMap<>();
   private int clientCount;
 
   @Test
@@ -66,7 +69,7 @@ class FeedTest {
   @Test
   void readsTheHistoryOnceForAllReconnects() {
     Position mirrored = fleet.post(FIRST, "fill s/large 3000000").position();
-    connectSockets(SOCKET_COUNT, List.of()).forEach(TestSocket::disconnect);
+    connectAndDropViewers(SOCKET_COUNT);
     writeMegabyte();
 
     checkResumedByChanges(mirrored);
@@ -76,6 +79,7 @@ class FeedTest {
   @Test
   void encodesTheHistoryOnceForReconnectsBetweenWrites() {
     Position mirrored = fleet.post(FIRST, "fill s/large 3000000").position();
+    connectAndDropViewers(12);
     writeMegabyte();
 
     var sockets = new ArrayList<TestSocket>();
@@ -107,8 +111,14 @@ class FeedTest {
     Position mirrored = fleet.post(FIRST, "fill s/large 3000000").position();
     // The size of the missed changes is estimated from their chunk, so the state gets its own.
     fleet.restartOwner(FIRST);
+    connectAndDropViewers(SOCKET_COUNT);
     writeMegabyte();
-    fleet.restartOwner(FIRST);
+    SimulatedNode owner = fleet.findOwner(FIRST);
+    owner.kill();
+    // An heir takes over, which unlike a new process has the keys of all tickets.
+    fleet.findOwner(FIRST);
+    owner.start();
+    fleet.waitUntilSettled();
     // How many crash markers fall between the joins depends on the seed, so the probation ends
     // first.
     fleet.findOwner(FIRST);
@@ -342,8 +352,17 @@ class FeedTest {
 
   private void writeMegabyte() {
     for (int count = 0; count < 50; count++) {
-      fleet.post(FIRST, "fill s/paste%d 20000;append s/log x".formatted(count));
+      fleet.post(FIRST, "fill s/paste 20000;append s/log x");
     }
+  }
+
+  /** The next {@code viewerCount} sockets are those of the same clients. */
+  private void connectAndDropViewers(int viewerCount) {
+    for (TestSocket viewer : connectSockets(viewerCount, List.of())) {
+      tickets.put(tickets.size(), viewer.waitFor(ServerFrame.SubscriptionTicket.class).ticket());
+      viewer.disconnect();
+    }
+    clientCount = 0;
   }
 
   private void checkResumedByChanges(Position mirrored) {
@@ -368,7 +387,9 @@ class FeedTest {
   }
 
   private TestSocket openSocket(List<ClientFrame.Mirror> mirrors) {
-    var hello = new ClientFrame.Hello("client-" + clientCount, "", Position.START, 0, 0, mirrors);
+    var hello =
+        new ClientFrame.Hello("client-" + clientCount, "", Position.START, 0, 0, mirrors)
+            .withResumption(false, tickets.getOrDefault(clientCount, new byte[0]));
     return new TestSocket(
         fleet, fleet.fleet.getNodes().get(clientCount++ % NODE_COUNT), FIRST, hello);
   }
@@ -378,7 +399,11 @@ class FeedTest {
   }
 
   private static List<Integer> hashFrames(TestSocket socket) {
-    return socket.frames.stream().map(ServerFrameCodec::encode).map(Arrays::hashCode).toList();
+    return socket.frames.stream()
+        .filter(frame -> !(frame instanceof ServerFrame.SubscriptionTicket))
+        .map(ServerFrameCodec::encode)
+        .map(Arrays::hashCode)
+        .toList();
   }
 
   private static long sumDistinctBuffers(List<TestSocket> sockets) {

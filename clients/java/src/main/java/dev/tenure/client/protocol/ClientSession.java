@@ -77,6 +77,7 @@ public final class ClientSession {
   private long nextQueryId = 1;
   private long socketGeneration;
   private long intervalMillis;
+  private byte[] subscriptionTicket = new byte[0];
   private boolean connected;
   private boolean welcomed;
   private boolean hasAnnouncedWrites;
@@ -176,7 +177,9 @@ public final class ClientSession {
         moveTicket,
         true,
         socketId,
-        false);
+        false,
+        false,
+        subscriptionTicket);
   }
 
   /** Like {@link #handleConnected}, for a socket on which the transport has sent the Hello. */
@@ -279,7 +282,6 @@ public final class ClientSession {
           ServerFrame.Ready _,
           ServerFrame.Move _,
           ServerFrame.Route _,
-          ServerFrame.SubscriptionTicket _,
           ServerFrame.Pong _ -> {}
       case ServerFrame.Reject(long number, Position position, String code, String message) ->
           completeWrite(
@@ -290,6 +292,10 @@ public final class ClientSession {
         if (!tryAttach(welcome)) {
           return;
         }
+      }
+      case ServerFrame.SubscriptionTicket(byte[] ticket) -> {
+        subscriptionTicket = ticket;
+        return;
       }
       case ServerFrame.Retry retry -> pauseWrites(retry);
       case ServerFrame.Window(long size, long newIntervalMillis) -> {

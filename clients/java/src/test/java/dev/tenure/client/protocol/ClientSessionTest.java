@@ -33,9 +33,21 @@ class ClientSessionTest {
     timeMillis += 250;
 
     assertThat(connect())
+        .usingRecursiveComparison()
         .isEqualTo(
             new ClientFrame.Hello(
-                "client-1", "", new Position(1, 7), 1, 250, List.of(), "", false, false, 0, true));
+                    "client-1",
+                    "",
+                    new Position(1, 7),
+                    1,
+                    250,
+                    List.of(),
+                    "",
+                    false,
+                    false,
+                    0,
+                    true)
+                .withResumption(false, new byte[0]));
     assertThat(pollSends()).containsExactly("2:b", "3:c");
     confirm(1, 7);
     confirm(2, 8);

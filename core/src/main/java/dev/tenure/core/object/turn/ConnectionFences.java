@@ -48,6 +48,11 @@ final class ConnectionFences {
       return of("id", connectionId);
     }
 
+    /** No connection has a negative id, so this fence keeps none from resuming. */
+    static Target ofTickets(long connectionId) {
+      return ofConnection(~connectionId);
+    }
+
     static Target ofTag(String tag) {
       return of("tag", tag.hashCode());
     }
@@ -163,6 +168,11 @@ final class ConnectionFences {
     addFence(Target.ofConnection(connectionId), state.get().getPosition().sequence() + 1);
   }
 
+  /** Voids the connection's subscription tickets, which outlive the outcomes of its messages. */
+  void recordEndedSubscription(long connectionId) {
+    addFence(Target.ofTickets(connectionId), state.get().getPosition().sequence() + 1);
+  }
+
   /** Notes that a client has given up {@code clientId}, under which a socket may yet resume. */
   void recordReplacedClient(Session successor, String clientId) {
     addFence(Target.ofClient(successor, clientId), state.get().getPosition().sequence() + 1);
@@ -204,6 +214,12 @@ final class ConnectionFences {
                 target ->
                     hasFenceAfter(target, saved.position())
                         && !isExempt(saved.connectionId(), target));
+  }
+
+  /** Whether a handler may have closed or changed {@code connectionId} after {@code position}. */
+  boolean hasChangeAfter(long connectionId, Position position) {
+    return hasFenceAfter(Target.ofConnection(connectionId), position)
+        || hasFenceAfter(Target.ofTickets(connectionId), position);
   }
 
   /** An exemption of a later epoch was imported, like such a fence. */

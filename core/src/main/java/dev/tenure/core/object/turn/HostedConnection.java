@@ -423,6 +423,9 @@ final class HostedConnection implements Connection {
     HandlerTransaction transaction = runtime.getTransaction();
     if (!isClosed()) {
       runtime.getMemory().checkConnectionGrowth(state.getByteCount(), newState.getByteCount());
+      if (isResumable && !newState.prefixes().containsAll(state.prefixes())) {
+        runtime.getFences().recordEndedSubscription(getId());
+      }
       restoreState(transaction, newState);
       // The socket from before a move may resume after a logged change is confirmed and dropped.
       if (isResumable && (!isChangeLogged || hasMoved())) {

@@ -7,6 +7,7 @@ import dev.tenure.core.session.ConnectionState;
 import dev.tenure.core.session.SavedConnection;
 import dev.tenure.core.session.Session;
 import dev.tenure.core.session.SessionEnd;
+import dev.tenure.core.session.SubscriptionTicket;
 import dev.tenure.core.storage.history.ConnectionMarks;
 import dev.tenure.core.storage.state.ClientWindow;
 import dev.tenure.core.storage.state.Deduplication;
@@ -160,6 +161,13 @@ public record OpenWork(
       runtime.getFences().recordReplacedClient(session, session.getClientId());
     }
     if (saved == null) {
+      SubscriptionTicket ticket = session.getTicket();
+      // The session table knows more about the connections of this epoch than a ticket does.
+      if (ticket != null
+          && ticket.position().epoch() < runtime.getEpoch()
+          && !runtime.getFences().hasChangeAfter(ticket.connectionId(), ticket.position())) {
+        runtime.emit(_ -> session.markTicketUnfenced());
+      }
       runDecision(runtime, transaction, connection, "onOpen", object -> object.onOpen(connection));
       return;
     }

@@ -16,6 +16,7 @@ import dev.tenure.wire.ClientFrame.Send;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.Outcome;
+import dev.tenure.wire.PeerProtocol;
 import dev.tenure.wire.ServerFrame;
 import dev.tenure.wire.ServerFrameCodec;
 import java.util.concurrent.TimeUnit;
@@ -60,6 +61,16 @@ final class FramedSession extends GatewaySession {
   private final MirrorTracker mirrors;
   private final boolean acceptsPresenceDeltas;
   private final SocketMobility mobility;
+
+  /** Null if the client accepts no subscription tickets. */
+  private final @Nullable TicketIssuer ticketIssuer;
+
+  /** That of the Hello, until the first Welcome. */
+  private byte @Nullable [] presentedTicket;
+
+  /** Whether the current attachment has sent a Synced. */
+  private boolean isSynced;
+
   private Position lastPosition;
   private long confirmedThrough;
 
@@ -120,6 +131,8 @@ final class FramedSession extends GatewaySession {
     moveTicket = hello.moveTicket();
     socketId = hello.socketId();
     mobility = new SocketMobility(context, objectId, hello, this::sendGatewayFrame);
+    presentedTicket = hello.subscriptionTicket();
+    ticketIssuer = presentedTicket == null ? null : new TicketIssuer();
     mirrors = new MirrorTracker(hello.mirrors());
     lastPosition = hello.lastPosition();
     lastWriteNanos = context.scheduler.getMonotonicNanos();
@@ -161,6 +174,7 @@ final class FramedSession extends GatewaySession {
 
   private void handlePing(ClientFrame.Ping ping) {
     sendGatewayFrame(new ServerFrame.Pong(ping.id()));
+    renewTicket();
     if (!ping.hasWaitingCalls()) {
       hasSlowLookup =
           (isWelcomed || !isStandby)
@@ -291,12 +305,17 @@ final class FramedSession extends GatewaySession {
         }
       }
       case ServerFrameCodec.STATE -> mirrors.handleState(frame.getPrefix());
-      case ServerFrameCodec.SYNCED -> mirrors.handleSynced(frame.getPrefix(), frame.getPosition());
+      case ServerFrameCodec.SYNCED -> {
+        mirrors.handleSynced(frame.getPrefix(), frame.getPosition());
+        isSynced = true;
+        renewTicket();
+      }
       case ServerFrameCodec.WELCOME -> {
         if (!isFinished()) {
           mobility.handleWelcome(getOwner());
         }
         isWelcomed = true;
+        presentedTicket = null;
         hasWaitingCalls = false;
         resetRetryDelay();
         if (hasSlowLookup) {
@@ -307,6 +326,22 @@ final class FramedSession extends GatewaySession {
       case ServerFrameCodec.DIVERGED ->
           close(CloseCodes.NORMAL, ErrorCode.HISTORY_DIVERGED.getCode());
       default -> {}
+    }
+  }
+
+  /** An owner of protocol 4 does not fence every subscription that it ends. */
+  private void renewTicket() {
+    byte[] savedState = getSavedState();
+    if (ticketIssuer != null
+        && savedState != null
+        && isSynced
+        && getUpstream() != null
+        && getOwner().speaksProtocol(PeerProtocol.V5)) {
+      ServerFrame ticket =
+          ticketIssuer.issueIfDue(context, objectId, getPrincipal(), clientId, savedState);
+      if (ticket != null) {
+        sendGatewayFrame(ticket);
+      }
     }
   }
 
@@ -413,7 +448,9 @@ final class FramedSession extends GatewaySession {
         moveTicket,
         acceptsErasedReplies,
         socketId,
-        false);
+        false,
+        false,
+        getOwner().speaksProtocol(PeerProtocol.V5) ? presentedTicket : null);
   }
 
   @Override
@@ -434,6 +471,7 @@ final class FramedSession extends GatewaySession {
   @Override
   void handleOwnerChanged(boolean isFailover) {
     context.events.recordEvent("session_reattached");
+    isSynced = false;
     detachedSinceNanos = context.scheduler.getMonotonicNanos();
     if (!sends.isEmpty()) {
       interruptedThrough = Math.max(interruptedThrough, sends.getLast().number());

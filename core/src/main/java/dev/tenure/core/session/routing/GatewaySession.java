@@ -211,6 +211,14 @@ abstract sealed class GatewaySession extends RoutedWork
     return owner;
   }
 
+  final Principal getPrincipal() {
+    return principal;
+  }
+
+  final byte @Nullable [] getSavedState() {
+    return savedState;
+  }
+
   final @Nullable SessionInput getUpstream() {
     return upstream;
   }
