@@ -49,6 +49,19 @@ async function openPlainSocket(name: string, url = cluster.urls[0]): Promise<Pla
   return client;
 }
 
+test('relays the messages with an ephemeral prefix between nodes, as text and as bytes', async () => {
+  const sender = await openPlainSocket('cursors');
+  const viewer = await openPlainSocket('cursors', cluster.urls[1]);
+  for (const client of [sender, viewer]) {
+    expect(await client.exchange('relay é')).toBe('relaying');
+  }
+
+  sender.socket.send('é 1,2');
+  expect(await viewer.receive()).toBe('é 1,2');
+  viewer.socket.send(Buffer.from('é'));
+  expect(await sender.receive()).toEqual([0xc3, 0xa9]);
+});
+
 test.each([
   ['throw', 'handler_failed'],
   ['refuse', 'not_now'],

@@ -105,14 +105,12 @@ function createPlainSocket(id: number): WireSocket {
 /** Returns the operations of `send`, which gets the functions that send to the sockets 1 to 4. */
 async function listSendOperations(
   send: (sendTo: (text: string, ...ids: number[]) => void, state: DurableObjectState) => void,
-  canPublish = true,
 ): Promise<Commit['ops']> {
   function sendMessages(state: DurableObjectState) {
     send((text, ...ids) => ids.forEach((id) => state.getWebSockets()[id - 1]?.send(text)), state);
   }
   const { listCommits } = activateInstance(sendMessages as unknown as ObjectClass, {
     sockets: [1, 2, 3, 4].map(createPlainSocket),
-    canPublish,
   });
   await runPendingTasks();
   return listCommits().flatMap(({ ops }) => ops);
@@ -137,12 +135,6 @@ test('replaces the unpaired surrogates of a text, which UTF-8 cannot encode', as
   const operations = await listSendOperations((sendTo) => sendTo('a\ud800', 1));
 
   expect(operations).toEqual([['send', 1, 'a\ufffd']]);
-});
-
-test('publishes nothing for a node that does not know the operation', async () => {
-  const operations = await listSendOperations((sendTo) => sendTo('a', 1, 2, 3, 4), false);
-
-  expect(operations).toEqual([['send', [1, 2, 3, 4], 'a']]);
 });
 
 test('rolls back the part of a loop that is inside a failed transaction', async () => {

@@ -99,6 +99,15 @@ declare module 'tenure:objects' {
     options?: { tag?: string; except?: Connection },
   ): void;
 
+  /**
+   * Makes the node relay the messages of an accepted `socket` that start with `prefix`, in UTF-8, to the
+   * object's other sockets that have any prefix. They reach no handler, may overtake other messages, and
+   * may be replaced by their sender's next one or dropped. `null` ends both sending and receiving.
+   *
+   * The handler still gets such a message if it has over 16 KiB, or arrives before this call is durable.
+   */
+  export function setEphemeralPrefix(socket: WebSocket, prefix: string | null): void;
+
   /** Extends or creates the `Uint8Array` of `key`. The log and subscribers get only `data`. */
   export function appendValue(ctx: DurableObjectState, key: string, data: Payload): void;
 

@@ -52,7 +52,6 @@ export interface WireSocket {
   query: string;
   tags: string[];
   attachment: Bytes;
-  /** Release 0.3.0 sends none of these. */
   openOrder?: [epoch: number, number: number];
   prefixes?: string[];
   autoResponseMillis?: number;
@@ -110,12 +109,9 @@ export interface ActivateMessage extends ObjectAddress {
   g: number;
   alarm?: number;
   sockets: WireSocket[];
-  /** Release 0.3.0 sends neither of these. */
   maxStateBytes?: number;
   /** The size of the commits that may be on their way to the log. */
   windowBytes?: number;
-  /** Whether the node knows the operation `publish`. */
-  canPublish?: boolean;
 }
 
 export interface AuthorizeMessage extends ObjectAddress {
@@ -158,7 +154,7 @@ export type Operation =
   | ['close', socketId: number, code: number, reason: string]
   | ['tags', socketId: number, tags: readonly string[]]
   | ['attachment' | 'presence', socketId: number, value: Uint8Array]
-  | ['subscribe' | 'unsubscribe', socketId: number, prefix: string]
+  | ['subscribe' | 'unsubscribe' | 'ephemeralPrefix', socketId: number, prefix: string]
   | ['ephemeral', socketId: number, isAllowed: boolean]
   | ['broadcast', data: Uint8Array, tag: string | null, exceptSocketId: number | null]
   | ['listSockets', tag: string | null]
@@ -196,7 +192,7 @@ export type WorkerMessage =
   | { t: 'ready'; answersDrain: true }
   | { t: 'drained'; id: number }
   | { t: 'fetched'; id: number; response: WireResponse }
-  /** An exception outside any object. Nodes of 0.3.0 ignore an unknown id, but no unknown type. */
+  /** An exception outside any object. */
   | { t: 'fetched'; id: 0; isUncaught: true }
   | { t: 'fragment'; id: number; body?: Bytes }
   | { t: 'authorized'; id: number; principal?: Principal; failure?: Failure }

@@ -5,6 +5,7 @@ import { Connection, copyPayload } from '../objects/connections.js';
 import { DurableObjectState } from '../objects/object-state.js';
 import { appendBytes } from '../storage/key-value.js';
 import { DurableObjectId } from '../stubs/object-id.js';
+import { getSocketState } from '../web/web-socket.js';
 import { DurableObject } from './cloudflare-workers.js';
 
 export { RefusedError } from '../refused-error.js';
@@ -36,6 +37,16 @@ export function broadcast(
     tag === undefined ? null : normalizeKey('the tag', tag),
     except?.id ?? null,
   ]);
+}
+
+export function setEphemeralPrefix(webSocket: unknown, prefix: unknown): void {
+  const state = getSocketState(webSocket);
+  if (!state.isAccepted) {
+    throw new TypeError('call accept() or acceptWebSocket() before setEphemeralPrefix()');
+  } else if (prefix !== null && (typeof prefix !== 'string' || prefix === '')) {
+    throw new TypeError('the prefix must be a string that is not empty, or null');
+  }
+  state.emit(['ephemeralPrefix', normalizeKey('the prefix', prefix ?? '')]);
 }
 
 export function appendValue(state: DurableObjectState, key: string, data: unknown): void {

@@ -15,14 +15,12 @@ const MAX_PUBLISHED_LENGTH = MAX_PAYLOAD_BYTES / 3;
  */
 export class FanOut {
   readonly #store: ObjectStore;
-  readonly #canPublish: boolean;
   readonly #sockets = new Set<SocketState>();
   #operationNumber = 0;
   #recipientCount = 0;
 
-  constructor(store: ObjectStore, canPublish: boolean) {
+  constructor(store: ObjectStore) {
     this.#store = store;
-    this.#canPublish = canPublish;
   }
 
   addSocket(id: number, socket: SocketState): void {
@@ -54,7 +52,7 @@ export class FanOut {
 
   #addRecipient(operation: MessageOperation, id: number): void {
     const omittedCount = this.#sockets.size - ++this.#recipientCount;
-    if (omittedCount <= 1 && this.#canPublish && operation[2].length <= MAX_PUBLISHED_LENGTH) {
+    if (omittedCount <= 1 && operation[2].length <= MAX_PUBLISHED_LENGTH) {
       operation[0] = 'publish';
       operation[1] = omittedCount === 0 ? null : this.#findOmittedId();
     } else if (Array.isArray(operation[1])) {

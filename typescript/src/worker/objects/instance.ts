@@ -73,10 +73,8 @@ export class Instance implements InstanceParts {
     this.committer = new Committer(activation, channel, entries, options.onClose);
     this.gate = this.committer.gate;
     this.store = this.committer.store;
-    this.plainSockets = new PlainSockets(
-      this.committer,
-      (name, ...parameters) => this.#notifyHandler(name, ...parameters),
-      activation.canPublish === true,
+    this.plainSockets = new PlainSockets(this.committer, (name, ...parameters) =>
+      this.#notifyHandler(name, ...parameters),
     );
     activation.sockets.forEach((socket) => this.#restoreSocket(socket, blob));
     // The handler may be a field, which a running constructor has yet to set.

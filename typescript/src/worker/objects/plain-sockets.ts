@@ -60,10 +60,10 @@ export class PlainSockets {
   readonly #entriesById = new Map<number, Entry>();
   readonly #entriesByToken = new Map<string, Entry>();
 
-  constructor(committer: Committer, notifyHandler: HandlerNotifier, canPublish: boolean) {
+  constructor(committer: Committer, notifyHandler: HandlerNotifier) {
     this.#notifyHandler = notifyHandler;
     this.#store = committer.store;
-    this.#fanOut = new FanOut(committer.store, canPublish);
+    this.#fanOut = new FanOut(committer.store);
     listenerRegistries.set(committer, (state) =>
       this.#awaitClient(this.#addEntry({ state, tags: undefined, release: committer.retain() })),
     );

@@ -13,7 +13,8 @@ const MAX_REASON_BYTES = 123;
 export type SocketOutput =
   | ['send', data: Uint8Array | string]
   | ['close', code: number, reason: string]
-  | ['attachment', value: Uint8Array];
+  | ['attachment', value: Uint8Array]
+  | ['ephemeralPrefix', prefix: string];
 
 /** Takes the sockets on which an object calls `accept()`. */
 export const listenerRegistries = new WeakMap<GateOwner, (state: SocketState) => void>();

@@ -6,6 +6,7 @@ import {
   deliver,
   getConnections,
   RefusedError,
+  setEphemeralPrefix,
   TenureObject,
   type Connection,
 } from 'tenure:objects';
@@ -134,6 +135,11 @@ export class Ledger extends TenureObject<Env> {
   override webSocketMessage(socket: WebSocket, message: string): void {
     if (message === '') {
       socket.send(socket.deserializeAttachment() as string);
+      return;
+    }
+    if (message.startsWith('relay ')) {
+      setEphemeralPrefix(socket, message.slice('relay '.length));
+      socket.send('relaying');
       return;
     }
     if (message === 'close') {

@@ -143,7 +143,10 @@ public final class Session implements SessionInput {
 
   @Override
   public void handlePlainMessage(PlainMessage message) {
-    if (!isEnded && !handler.offerPlainMessage(this, message)) {
+    if (isAccepted && state.isEphemeral(message)) {
+      table.publishPlainEphemeral(this, message);
+      acknowledgePlainMessage();
+    } else if (!isEnded && !handler.offerPlainMessage(this, message)) {
       fail(handler.createOverloadError());
     }
   }
@@ -229,6 +232,10 @@ public final class Session implements SessionInput {
     state = newState;
     if (savedPosition != null) {
       saveState(savedPosition);
+    }
+    if (!Arrays.equals(newState.ephemeralPrefix(), oldState.ephemeralPrefix())) {
+      boolean getsEphemerals = newState.ephemeralPrefix().length > 0;
+      writer.sendEvent(new SessionEvent.PrefixesChanged(getsEphemerals ? List.of("") : List.of()));
     }
     if (hasEndedSubscription || !newState.prefixes().equals(oldState.prefixes())) {
       hasEndedSubscription = false;

@@ -207,6 +207,13 @@ public final class SessionTable {
     }
   }
 
+  /** Nothing is relayed while a node of peer protocol 4 has one of the sockets. */
+  void publishPlainEphemeral(Session sender, PlainMessage message) {
+    if (publisher.getReaderCount() > 1 && publisher.carriesPlainFrames()) {
+      publisher.publishFrame(EncodedFrame.wrapPlainEphemeral(message), sender.getId());
+    }
+  }
+
   void remove(Session session) {
     sessions.remove(session.getId(), session);
 

@@ -168,6 +168,10 @@ final class CommitDecoder {
         long excludedId = first.longValue(SessionTable.NO_CONNECTION);
         yield target -> target.publishPlainMessage(message, excludedId);
       }
+      case "ephemeralPrefix" -> {
+        String prefix = readText(second);
+        yield target -> target.setEphemeralPrefix(first.longValue(), prefix);
+      }
       case "sendLarge" -> {
         long id = first.longValue();
         boolean isText = operation.required(3).booleanValue();

@@ -46,7 +46,6 @@ final class EventEncoder {
       writeObjectId(json, objectId);
       json.writeNumberProperty("maxStateBytes", limits.maxStateBytes());
       json.writeNumberProperty("windowBytes", limits.windowBytes());
-      json.writeBooleanProperty("canPublish", true);
       Operation.SetAlarm alarm = state.getAlarm(ScriptHost.ALARM_NAME);
       if (alarm != null) {
         json.writeNumberProperty("alarm", AlarmRetry.decode(alarm).originalMillis());

@@ -17,10 +17,12 @@ import dev.tenure.core.session.endpoint.PlainMessage;
 import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.Limits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,6 +98,50 @@ class ScriptSocketTest {
     assertThat(forwarded.closeCode).isEqualTo(4000);
     assertThat(framed.connectionId).isNotZero();
     assertThat(framed.plainMessages).isEmpty();
+  }
+
+  @Test
+  void relaysTheLatestEphemeralMessageOfEachSenderToTheSocketsWithAPrefix() {
+    TestSocket first = openSocketWithPrefix(getNode(0));
+    TestSocket second = openSocketWithPrefix(getNode(0));
+    TestSocket forwarded = openSocketWithPrefix(getNode(1));
+    long forwardedId = host.lastSocketId;
+    TestSocket withoutPrefix = openSocket(getNode(0));
+    var hello = new ClientFrame.Hello("client", "", Position.START, 0, 0, List.of());
+    var framed = new TestSocket(fleet, getNode(0), FIRST, hello);
+    commitEvents();
+
+    // Each message is acknowledged, or the node would stop reading after 256.
+    IntStream.rangeClosed(1, 300).forEach(number -> first.writePlain("cursor " + number));
+    second.writePlain("cursor of second");
+    framed.write(new ClientFrame.Ephemeral("cursor", new byte[1]));
+
+    assertThat(commitEvents()).isEmpty();
+    assertThat(forwarded.plainMessages)
+        .endsWith("cursor 300", "cursor of second")
+        .hasSizeLessThan(10);
+    assertThat(first.plainMessages).containsExactly("cursor of second");
+    assertThat(first.isServerReading).isTrue();
+    assertThat(withoutPrefix.plainMessages).isEmpty();
+    assertThat(framed.plainMessages).isEmpty();
+
+    first.writePlain("write");
+    first.writePlain("cursor" + "x".repeat(Limits.MAX_EPHEMERAL_BYTES));
+    withoutPrefix.writePlain("cursor");
+    assertThat(commitEvents(List.of(target -> target.setEphemeralPrefix(forwardedId, ""))))
+        .hasSize(3);
+
+    first.writePlain("cursor too late");
+    forwarded.writePlain("cursor");
+    assertThat(commitEvents()).hasSize(1);
+    assertThat(second.plainMessages).endsWith("cursor too late");
+    assertThat(forwarded.plainMessages).doesNotContain("cursor too late");
+  }
+
+  private TestSocket openSocketWithPrefix(SimulatedNode gateway) {
+    TestSocket socket = startSocket(gateway);
+    commitEvents(List.of(target -> target.setEphemeralPrefix(host.lastSocketId, "cursor")));
+    return socket;
   }
 
   private static PlainMessage createText(String text) {

@@ -34,6 +34,7 @@ final class TestSocket implements ClientSocket, OutputSocket {
   long connectionId;
   int closeCode;
   int packetCount;
+  boolean isServerReading = true;
 
   private final ObjectFleet fleet;
   private final SimulatedProcess loop;
@@ -170,7 +171,9 @@ final class TestSocket implements ClientSocket, OutputSocket {
   }
 
   @Override
-  public void setReading(boolean reading) {}
+  public void setReading(boolean reading) {
+    isServerReading = reading;
+  }
 
   @Override
   public void close(int statusCode, String reason) {

@@ -67,6 +67,9 @@ public record ScriptCommit(
     /** Sends to all plain connections but {@code excludedId}, through the object's feed. */
     void publishPlainMessage(PlainMessage message, long excludedId);
 
+    /** Makes the host relay the plain connection's messages that start with a nonempty prefix. */
+    void setEphemeralPrefix(long connectionId, String prefix);
+
     /** Sends to the connections with {@code tag}, or to all, except {@code excluded}. */
     void broadcast(byte[] payload, @Nullable String tag, @Nullable Connection excluded);
 

@@ -220,6 +220,10 @@ final class HostedConnection implements Connection {
     setState(state.withEphemeralAllowed(allowed));
   }
 
+  void setEphemeralPrefix(byte[] prefix) {
+    setState(state.withEphemeralPrefix(prefix));
+  }
+
   void sendMessage(byte[] payload, boolean isText) {
     sendCopy(payload.length, payload::clone, isText);
   }

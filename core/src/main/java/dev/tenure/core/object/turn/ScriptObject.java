@@ -1,6 +1,7 @@
 package dev.tenure.core.object.turn;
 
 import dev.tenure.api.Alarm;
+import dev.tenure.api.Codec;
 import dev.tenure.api.Connection;
 import dev.tenure.api.DurableObject;
 import dev.tenure.api.Message;
@@ -208,6 +209,15 @@ public final class ScriptObject implements DurableObject, ScriptCommit.Target {
     runtime
         .getTransaction()
         .addOutput(actor -> actor.getSessions().publishPlainFrame(frame, excludedId), byteCount);
+  }
+
+  @Override
+  public void setEphemeralPrefix(long connectionId, String prefix) {
+    Bytes.checkKey("the prefix", prefix);
+    if (findConnection(connectionId) instanceof HostedConnection connection
+        && connection.isPlain()) {
+      connection.setEphemeralPrefix(Codec.STRING.encode(prefix));
+    }
   }
 
   @Override

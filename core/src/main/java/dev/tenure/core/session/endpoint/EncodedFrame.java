@@ -37,6 +37,11 @@ public final class EncodedFrame {
   public static final int MIDDLE_FRAGMENT = 5;
   public static final int LAST_FRAGMENT = 6;
 
+  /** The types of a feed's plain messages that a later one of the same sender replaces. */
+  private static final int EPHEMERAL_TEXT = 7;
+
+  private static final int EPHEMERAL_BINARY = 8;
+
   /** A holder charges a smaller frame itself, which spares the fan-out a shared counter. */
   public static final int LARGE_BYTES = 16 << 10;
 
@@ -113,14 +118,27 @@ public final class EncodedFrame {
         payload, payload.length, message.isText() ? PLAIN_TEXT : PLAIN_BINARY, Position.START);
   }
 
+  public static EncodedFrame wrapPlainEphemeral(PlainMessage message) {
+    byte[] payload = message.payload();
+    return wrapRun(
+        payload,
+        payload.length,
+        message.isText() ? EPHEMERAL_TEXT : EPHEMERAL_BINARY,
+        Position.START);
+  }
+
   /** Returns output of {@code excerptType} that shares this frame's array and its charge. */
   public EncodedFrame createExcerpt(int excerptType, List<Span> content) {
     int excerptLength = content.stream().mapToInt(Span::length).sum();
     return new EncodedFrame(buffer, excerptLength, excerptType, position, holderCount, content);
   }
 
-  /** Returns the payload of a Message frame as a binary plain message. */
+  /** Returns the payload of a Message frame, or a plain ephemeral one, as a plain message. */
   public EncodedFrame extractPlainMessage() {
+    if (isPlain()) {
+      int plainType = type == EPHEMERAL_TEXT ? PLAIN_TEXT : PLAIN_BINARY;
+      return new EncodedFrame(buffer, length, plainType, position, holderCount, null);
+    }
     var reader = new ByteReader(buffer, 1, length - 1);
     reader.readLength();
     int payloadBytes = reader.readLength();
@@ -207,11 +225,13 @@ public final class EncodedFrame {
   }
 
   public boolean isPlain() {
-    return type >= PLAIN_TEXT && type <= LAST_FRAGMENT;
+    return type >= PLAIN_TEXT && type <= EPHEMERAL_BINARY;
   }
 
   public boolean isEphemeral() {
-    return type == ServerFrameCodec.EPHEMERAL_FROM;
+    return type == ServerFrameCodec.EPHEMERAL_FROM
+        || type == EPHEMERAL_TEXT
+        || type == EPHEMERAL_BINARY;
   }
 
   /** Returns the number of the Send or Query that it answers, or the id of its connection. */

@@ -26,7 +26,10 @@ public sealed interface SessionEvent {
   /** The socket reads the feed {@code feedId} from here on, without its Changes at first. */
   record FeedJoined(long feedId) implements SessionEvent {}
 
-  /** The socket gets the feed's Changes under {@code prefixes} from here on. */
+  /**
+   * The socket gets the feed's Changes under {@code prefixes} from here on. A plain socket with any
+   * prefix gets its plain ephemeral messages.
+   */
   record PrefixesChanged(List<String> prefixes) implements SessionEvent {}
 
   /** The socket gets nothing more from its feed. */

@@ -235,7 +235,7 @@ final class Feed {
     if (ephemeralEntries == null) {
       ephemeralEntries = new HashMap<>(2);
     }
-    FeedEntry replaced = ephemeralEntries.put(getChannel(frame), entry);
+    FeedEntry replaced = ephemeralEntries.put(getChannel(frame, entry), entry);
     if (replaced == null) {
       return;
     }
@@ -259,7 +259,7 @@ final class Feed {
       // A dead entry in an old generation would keep all later ones alive.
       dropped.next = null;
       if (ephemeralEntries != null && head.frame != null && head.frame.isEphemeral()) {
-        ephemeralEntries.remove(getChannel(head.frame));
+        ephemeralEntries.remove(getChannel(head.frame, head));
       }
       clearEntry(head);
     }
@@ -294,7 +294,7 @@ final class Feed {
     }
   }
 
-  private static Channel getChannel(EncodedFrame frame) {
-    return new Channel(frame.getNumber(), frame.getPrefix());
+  private static Channel getChannel(EncodedFrame frame, FeedEntry entry) {
+    return new Channel(frame.isPlain() ? entry.excludedId : frame.getNumber(), frame.getPrefix());
   }
 }

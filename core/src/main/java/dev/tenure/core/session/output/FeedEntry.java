@@ -62,14 +62,17 @@ final class FeedEntry {
   }
 
   /** Returns what a plain socket gets of this entry: a plain message, or a broadcast's payload. */
-  @Nullable EncodedFrame selectPlainMessage() {
-    if (frame != null && frame.isPlain()) {
+  @Nullable EncodedFrame selectPlainMessage(boolean getsEphemerals) {
+    if (frame == null || (frame.isPlain() && !frame.isEphemeral())) {
       return frame;
     }
-    if (filtered == null && frame != null && frame.getType() == ServerFrameCodec.MESSAGE) {
+    if (frame.isPlain() ? !getsEphemerals : frame.getType() != ServerFrameCodec.MESSAGE) {
+      return null;
+    }
+    if (filtered == null) {
       filtered = frame.extractPlainMessage();
     }
-    return frame != null && frame.getType() == ServerFrameCodec.MESSAGE ? filtered : null;
+    return filtered;
   }
 
   void clearFrame() {

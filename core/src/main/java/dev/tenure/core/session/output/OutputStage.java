@@ -75,6 +75,10 @@ public final class OutputStage {
       }
     }
 
+    boolean isAwaitingFrame() {
+      return requested == Urgency.NEXT_FRAME || requested == Urgency.BUSY_FEED;
+    }
+
     /** Notes that the producer has sent everything by itself. */
     public void markFlushed() {
       requested = Urgency.NONE;

@@ -190,7 +190,7 @@ public final class SocketOutput implements OutputStage.Producer, Feed.Consumer {
 
   /** Ends the wait of paced output, because a plain protocol may answer with a broadcast. */
   public void handleMessageAcknowledged() {
-    if (reader != null && reader.hasEntryFor(connectionId)) {
+    if (handle.isAwaitingFrame() && reader != null && reader.hasEntryFor(connectionId)) {
       handle.requestRun(Urgency.BULK);
     }
   }
@@ -285,7 +285,8 @@ public final class SocketOutput implements OutputStage.Producer, Feed.Consumer {
         && pulledBytes < maxBytes
         && (entry = reader.readEntry(limitOffset)) != null) {
       pulledBytes += STEP_COST_BYTES + entry.estimateFilterCost(prefixes);
-      EncodedFrame frame = isPlain ? entry.selectPlainMessage() : entry.selectFrame(prefixes);
+      EncodedFrame frame =
+          isPlain ? entry.selectPlainMessage(!prefixes.isEmpty()) : entry.selectFrame(prefixes);
       if (frame != null && entry.excludedId != connectionId) {
         if (frame.getType() == ServerFrameCodec.PRESENCE) {
           listener.deliverFrame(frame);
