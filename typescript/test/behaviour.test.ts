@@ -145,7 +145,7 @@ const SCENARIO_RESULTS: Record<string, unknown> = {
     areHexadecimal: true,
     isEqual: [true, true],
     names: [null, '~named', 'b'],
-    errors: Array(2).fill(containing('TypeError')),
+    errors: Array(3).fill(containing('TypeError')),
   },
   callMethods: {
     types: 'a:Date,b:Map,c:Uint8Array,d:BigInt,e:Array',

@@ -31,9 +31,10 @@ async function buildProject(projectDirectory: string, outputDirectory: string): 
     protocol: PROTOCOL_VERSION,
     // The worker also answers for the assets.
     hasEntry: hasEntry || project.assetDirectory !== undefined,
-    types: project.types.map(({ type, access, directFetch = isDirectByDefault }) => ({
+    types: project.types.map(({ type, access, ids, directFetch = isDirectByDefault }) => ({
       type,
       access,
+      ids,
       ...(access !== 'none' && !directFetch && { isFetchStubOnly: true }),
     })),
     deletedTypes: project.deletedTypes,

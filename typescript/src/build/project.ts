@@ -24,7 +24,12 @@ export interface Project {
   readonly assetDirectory: string | undefined;
   readonly settings: WranglerSettings;
   readonly configuration: ApplicationConfiguration;
-  readonly types: readonly { type: string; access: string; directFetch: boolean | undefined }[];
+  readonly types: readonly {
+    type: string;
+    access: string;
+    ids: string | undefined;
+    directFetch: boolean | undefined;
+  }[];
   readonly deletedTypes: readonly string[];
 }
 
@@ -65,6 +70,7 @@ function createProject(
     types: [...typesByClassName].map(([className, type]) => ({
       type,
       access: settings.tenure.classes[className]?.access ?? 'none',
+      ids: settings.tenure.classes[className]?.ids,
       directFetch: settings.tenure.classes[className]?.direct_fetch,
     })),
     deletedTypes,

@@ -88,6 +88,7 @@ export const SETTINGS_SCHEMA = z.object({
           z.strictObject({
             type: typeName.optional(),
             access: z.enum(['none', 'public', 'rule']).optional(),
+            ids: z.enum(['shared', 'distinct']).optional(),
             direct_fetch: z.boolean().optional(),
           }),
         )

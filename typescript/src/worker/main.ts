@@ -8,6 +8,7 @@ import {
 import { Assets } from './assets.js';
 import { env } from './modules/cloudflare-workers.js';
 import { createUnsupported } from './modules/unsupported.js';
+import { setIdSchemes, type IdScheme } from './stubs/object-id.js';
 import type { AnyRequest } from './web/http.js';
 import { startWorker } from './worker.js';
 
@@ -52,7 +53,11 @@ async function loadApplication(): Promise<Record<string, unknown>> {
     : application;
 }
 
-const configuration = JSON.parse(
-  readFileSync(new URL(CONFIGURATION_FILE_NAME, import.meta.url), 'utf8'),
-) as ApplicationConfiguration;
+function readJsonFile(name: string): unknown {
+  return JSON.parse(readFileSync(new URL(name, import.meta.url), 'utf8'));
+}
+
+const configuration = readJsonFile(CONFIGURATION_FILE_NAME) as ApplicationConfiguration;
+// The node writes this file.
+setIdSchemes(readJsonFile('id-schemes.json') as Record<string, IdScheme>);
 startWorker(configuration, loadApplication);

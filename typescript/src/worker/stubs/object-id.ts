@@ -9,8 +9,10 @@
  *
  * None of 0xfd, 0xfe and 0xff occurs in UTF-8. Invariant: two objects of a type differ in their ids'
  * bytes, and in their ids' `name` if they have one.
+ *
+ * With the scheme `distinct`, the bytes of the first and the last kind are XORed with a hash of the
+ * type. That keeps their length. Another type's mask leaves valid UTF-8 about once in 10^8 ids.
  */
-import { isUtf8 } from 'node:buffer';
 import { createHash, randomBytes } from 'node:crypto';
 import { MAX_NAME_BYTES } from '../limits.js';
 import { registerHostClass } from '../storage/cloneable.js';
@@ -20,6 +22,28 @@ const CHECKSUM_BYTES = 8;
 const SEED_BYTES = ID_BYTES - CHECKSUM_BYTES - 1;
 const [LITERAL_MARKER, UNIQUE_MARKER, PADDING] = [0xfd, 0xfe, 0xff];
 const [UNIQUE_PREFIX, ESCAPE_PREFIX] = ['~', '~~'];
+
+export type IdScheme = 'shared' | 'distinct';
+
+/** For each type with the scheme `distinct`. It covers the longest name and its marker. */
+const masksByType = new Map<string, Buffer>();
+
+/** The cluster decides a type's scheme, because programs have stored the strings of `shared`. */
+export function setIdSchemes(schemesByType: Record<string, IdScheme>): void {
+  masksByType.clear();
+  for (const [type] of Object.entries(schemesByType).filter(
+    ([, scheme]) => scheme === 'distinct',
+  )) {
+    const hash = createHash('shake256', { outputLength: MAX_NAME_BYTES + 1 });
+    masksByType.set(type, hash.update(type).digest());
+  }
+}
+
+/** Is its own inverse. */
+function applyMask(type: string, bytes: Buffer): Buffer {
+  const mask = masksByType.get(type);
+  return mask ? Buffer.from(bytes.map((byte, index) => byte ^ (mask[index] ?? 0))) : bytes;
+}
 
 function hashBytes(...parts: (string | Uint8Array)[]): Buffer {
   return parts.reduce((hash, part) => hash.update(part), createHash('sha256')).digest();
@@ -34,8 +58,9 @@ function createUniqueName(type: string, seed: Buffer): string {
   return UNIQUE_PREFIX + Buffer.concat([body, hashBytes(type, body)], ID_BYTES).toString('hex');
 }
 
-function formatPadded(bytes: Buffer): string {
-  return bytes.toString('hex').padEnd(2 * ID_BYTES, PADDING.toString(16));
+function formatPadded(type: string, bytes: Buffer): string {
+  const padding = Buffer.alloc(Math.max(0, ID_BYTES - bytes.length), PADDING);
+  return applyMask(type, Buffer.concat([bytes, padding])).toString('hex');
 }
 
 export class DurableObjectId {
@@ -68,17 +93,15 @@ export class DurableObjectId {
   }
 
   static parse(type: string, text: string): DurableObjectId {
-    const bytes = Buffer.from(text, 'hex');
+    const bytes = applyMask(type, Buffer.from(text, 'hex'));
     const name = bytes.includes(PADDING) ? bytes.subarray(0, bytes.indexOf(PADDING)) : bytes;
-    let id: DurableObjectId;
-    if (bytes[0] === LITERAL_MARKER) {
-      id = new DurableObjectId(type, name.toString('utf8', 1));
-    } else if (isUtf8(name)) {
-      id = DurableObjectId.fromName(type, name.toString());
-    } else {
-      id = DurableObjectId.createUnique(type, bytes.subarray(1));
-    }
-    if (id.toString() !== text.toLowerCase()) {
+    const id = [
+      bytes[0] === LITERAL_MARKER
+        ? new DurableObjectId(type, name.toString('utf8', 1))
+        : DurableObjectId.fromName(type, name.toString()),
+      DurableObjectId.createUnique(type, Buffer.from(text, 'hex').subarray(1)),
+    ].find((candidate) => candidate.toString() === text.toLowerCase());
+    if (id === undefined) {
       throw new TypeError(`Invalid Durable Object ID: it is not an id of the type ${type}`);
     }
     return id;
@@ -90,13 +113,13 @@ export class DurableObjectId {
 
   toString(): string {
     if (this.name !== undefined) {
-      return formatPadded(Buffer.from(this.name));
+      return formatPadded(this.#type, Buffer.from(this.name));
     }
     const digits = this.#objectName.slice(UNIQUE_PREFIX.length);
     const seed = Buffer.from(digits, 'hex').subarray(1);
     return seed.length === ID_BYTES - 1 && createUniqueName(this.#type, seed) === this.#objectName
       ? digits
-      : formatPadded(Buffer.of(LITERAL_MARKER, ...Buffer.from(this.#objectName)));
+      : formatPadded(this.#type, Buffer.of(LITERAL_MARKER, ...Buffer.from(this.#objectName)));
   }
 }
 

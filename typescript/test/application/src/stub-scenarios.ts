@@ -33,6 +33,7 @@ export const resolveIds: Scenario = async (_ctx, { TARGET, ROOM }) => {
     errors: [
       await captureError(() => TARGET.idFromString('abc')),
       await captureError(() => ROOM.idFromString(unique.toString())),
+      await captureError(() => ROOM.idFromString(TARGET.idFromName('a').toString())),
     ],
   };
 };

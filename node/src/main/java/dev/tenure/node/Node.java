@@ -42,6 +42,7 @@ import dev.tenure.node.loop.CompilerThrottle;
 import dev.tenure.node.probe.BucketOrigin;
 import dev.tenure.node.script.Bundle;
 import dev.tenure.node.script.ScriptApplication;
+import dev.tenure.node.script.TypeRegistry;
 import dev.tenure.node.tracing.NodeTracer;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
@@ -132,7 +133,7 @@ public final class Node implements AdminBackend {
                 config.createWorkerConfig(),
                 adapters.loops().shards(),
                 adapters.metrics());
-        script.start(memory, this::shutDownAsFailed);
+        script.load();
         archive = script::getArchive;
       } else {
         script = null;
@@ -191,6 +192,7 @@ public final class Node implements AdminBackend {
         };
     DiskIdentity identity = loaded.identity();
     node.timeline.recordPhaseEnd("identity");
+    node.startScript();
     Running started = node.callOnLoop(() -> node.startCore(identity, loaded.cluster())).join();
     node.adapters.loops().log().execute(() -> node.watchForRepair(origin, started.core()));
     LOG.atInfo()
@@ -213,6 +215,18 @@ public final class Node implements AdminBackend {
                   return null;
                 });
     return node;
+  }
+
+  private void startScript() {
+    if (script != null) {
+      var registry =
+          new TypeRegistry(
+              adapters.createAdminBucketClient(),
+              adapters.loops().log(),
+              config.getDataDirectory());
+      script.start(registry, memory, this::shutDownAsFailed);
+      timeline.recordPhaseEnd("workers");
+    }
   }
 
   private CompletableFuture<TakeoverCheck.Result> detectTakeover(SocketHints hints) {

@@ -5,6 +5,7 @@ import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.cli.common.ObjectIdConverter;
 import dev.tenure.cli.common.Output;
+import dev.tenure.cli.common.TypeRecords;
 import dev.tenure.cli.scan.ObjectScan;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterIdentity;
@@ -110,6 +111,7 @@ public final class BackupCommand implements Callable<Integer> {
     var warnings = new ArrayList<>(builder.copyObjects(scan));
     Map<String, String> lossKeys = objects.copyLosses(source, scan);
     BlobCopier.copyClockLags(source, backup);
+    TypeRecords.copy(source, backup);
     if (scan.getErrorCount() > 0) {
       warnings.add(scan.getFailedObjectCount() + " objects could not be copied");
     }

@@ -4,6 +4,7 @@ import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.cli.common.Output;
+import dev.tenure.cli.common.TypeRecords;
 import dev.tenure.cli.scan.ErasureRequests;
 import dev.tenure.cli.scan.MemoryBudget;
 import dev.tenure.cli.scan.ObjectScan;
@@ -113,6 +114,7 @@ final class ClusterRestore {
     source.visitObjects(source.getItems().keySet(), scan, "restore", this::restoreOrOmitObject);
     source.visitLosses(scan, copier::createKey);
     source.copyClockLags(target);
+    TypeRecords.copy(source.getSession(), target);
     return objectCount.get();
   }
 

@@ -12,6 +12,7 @@ import dev.tenure.core.port.Bucket.ListResult;
 import dev.tenure.core.port.Bucket.Page;
 import dev.tenure.core.port.Bucket.PutResult;
 import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.node.script.TypeRecord;
 import dev.tenure.wire.MalformedDataException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,6 +46,10 @@ final class GenerationBucket implements Bucket {
 
   @Override
   public void get(String key, Consumer<GetResult> callback) {
+    if (key.equals(TypeRecord.KEY)) {
+      backup.get(key, callback);
+      return;
+    }
     Optional<ObjectKey> objectKey =
         HistoryKeys.parseHeadKey(key)
             .or(() -> HistoryKeys.parseObjectOfBlob(key))

@@ -5,6 +5,7 @@ import dev.tenure.api.Position;
 import dev.tenure.cli.backup.SourceOptions;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.Output;
+import dev.tenure.cli.common.TypeRecords;
 import dev.tenure.cli.scan.ConsistentCut;
 import dev.tenure.cli.scan.MemoryBudget;
 import dev.tenure.cli.scan.ObjectScan;
@@ -17,6 +18,8 @@ import dev.tenure.core.storage.maintenance.ExportedEpochs;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.disk.FileOperations;
+import dev.tenure.node.script.IdScheme;
+import dev.tenure.node.script.TypeRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
@@ -135,8 +138,9 @@ public final class ExportCommand implements Callable<Integer> {
     long logTimeoutMillis =
         allowsIncomplete ? SegmentReader.NO_WAIT : BucketSession.LOG_TIMEOUT_MILLIS;
     var cut = new ConsistentCut(session, scan, objects.getIds(), logTimeoutMillis);
+    TypeRecord types = TypeRecords.read(session);
     ConsistentCut.Visitor visitor =
-        (object, position) -> exportObject(session, object, position, buffer);
+        (object, position) -> exportObject(session, types, object, position, buffer);
     if (point instanceof HistoryPoint.AtPosition(Position position)) {
       cut.visitAtPosition(position, "export", visitor);
 
@@ -169,7 +173,11 @@ public final class ExportCommand implements Callable<Integer> {
 
   /** Of an object that is deleted, or is not named and has no writes, only applied work remains. */
   private void exportObject(
-      BucketSession session, StoredObject object, Position position, ExportBuffer buffer) {
+      BucketSession session,
+      TypeRecord types,
+      StoredObject object,
+      Position position,
+      ExportBuffer buffer) {
     ObjectKey key = object.history().objectKey();
     Claim claim = object.head().claim();
     ObjectId id = object.head().id();
@@ -186,7 +194,8 @@ public final class ExportCommand implements Callable<Integer> {
                     id,
                     state,
                     claim.appliedWork(),
-                    ExportedEpochs.create(object.history(), state.getPosition())));
+                    ExportedEpochs.create(object.history(), state.getPosition()),
+                    types.idSchemes().get(id.type()) == IdScheme.DISTINCT));
             return state;
           });
     } else if (!claim.appliedWork().isEmpty()) {

@@ -11,7 +11,12 @@ sealed interface ExportLine {
   /** Returns what the deleted objects of this name have applied. */
   AppliedWork beforeDeletion();
 
-  record LiveObject(ObjectId id, StateView state, AppliedWork beforeDeletion, ExportedEpochs epochs)
+  record LiveObject(
+      ObjectId id,
+      StateView state,
+      AppliedWork beforeDeletion,
+      ExportedEpochs epochs,
+      boolean hasDistinctIds)
       implements ExportLine {}
 
   record DeletedName(ObjectKey key, long lastEpoch, AppliedWork beforeDeletion)

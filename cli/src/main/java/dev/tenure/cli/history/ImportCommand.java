@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.Output;
+import dev.tenure.cli.common.TypeRecords;
 import dev.tenure.cli.scan.CreationRun;
 import dev.tenure.cli.scan.MemoryBudget;
 import dev.tenure.cli.scan.ObjectScan;
@@ -22,6 +23,7 @@ import dev.tenure.core.storage.maintenance.ObjectImporter.Outcome;
 import dev.tenure.core.storage.maintenance.ObjectImporter.Source;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.s3.BucketOptions;
+import dev.tenure.node.script.IdScheme;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,6 +70,7 @@ public final class ImportCommand implements Callable<Integer> {
 
   private final Queue<WakeUpEntry> wakeUps = new ConcurrentLinkedQueue<>();
   private final Map<Outcome, Long> counts = new ConcurrentHashMap<>();
+  private Map<String, IdScheme> idSchemes = Map.of();
   private long lineCount;
   private boolean hasPendingWork;
 
@@ -83,6 +86,8 @@ public final class ImportCommand implements Callable<Integer> {
       session.checkWritable();
       byte[] digest = checkFile(path);
       session.selectObjects(key -> keyHashes.contains(key.high()));
+      session.requireCluster();
+      TypeRecords.addIdSchemes(session, idSchemes);
       var run = CreationRun.start(session, "import", digest, hasPendingWork);
       var scan = new ObjectScan(session, output.getErr());
       importFile(path, run, scan);
@@ -108,6 +113,7 @@ public final class ImportCommand implements Callable<Integer> {
             line.get() instanceof Source source && WakeUps.findEntry(source).isPresent();
         progress.countObject(reader.getByteOffset() / fileBytes);
       }
+      idSchemes = reader.getIdSchemes();
     }
     if (keyHashes.isEmpty()) {
       throw new OperatorException(path + " holds no objects");

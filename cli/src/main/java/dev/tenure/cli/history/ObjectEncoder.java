@@ -78,12 +78,17 @@ final class ObjectEncoder implements Closeable {
 
   private void writeLiveObject(ExportLine.LiveObject object) {
     StateView state = object.state();
+    int formatVersion =
+        object.beforeDeletion().isEmpty() ? FormatVersion.BASELINE : FormatVersion.APPLIED_WORK;
     writeHeader(
-        object.beforeDeletion().isEmpty() ? FormatVersion.BASELINE : FormatVersion.APPLIED_WORK,
+        object.hasDistinctIds() ? FormatVersion.V6 : formatVersion,
         object.id().type(),
         object.id().name(),
         state.getSchemaVersion(),
         state.getPosition());
+    if (object.hasDistinctIds()) {
+      generator.writeBooleanProperty("distinctIds", true);
+    }
     generator.writeArrayPropertyStart("entries");
     CopyMarks.getVisibleStorage(state).scanPrefix("").forEachRemaining(this::writeEntry);
     generator.writeEndArray();

@@ -3,15 +3,19 @@ package dev.tenure.cli.history;
 import dev.tenure.cli.common.Output;
 import dev.tenure.core.storage.maintenance.ObjectImporter;
 import dev.tenure.node.common.OperatorException;
+import dev.tenure.node.script.IdScheme;
 import dev.tenure.wire.MalformedDataException;
 import java.io.Closeable;
 import java.io.InputStream;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -27,6 +31,7 @@ final class ObjectFileReader implements Closeable {
 
   private final String fileName;
   private final JsonParser parser;
+  private final Map<String, IdScheme> idSchemes = new TreeMap<>();
   private int line = 1;
 
   ObjectFileReader(String fileName, InputStream input) {
@@ -50,13 +55,30 @@ final class ObjectFileReader implements Closeable {
         return Optional.empty();
       }
       line = parser.currentTokenLocation().getLineNr();
-      return Optional.of(ObjectParser.parseObject(MAPPER.readTree(parser)));
+      JsonNode node = MAPPER.readTree(parser);
+      ObjectImporter.Line object = ObjectParser.parseObject(node);
+      if (object instanceof ObjectImporter.Source source) {
+        ObjectParser.parseIdScheme(node)
+            .ifPresent(scheme -> addIdScheme(source.id().type(), scheme));
+      }
+      return Optional.of(object);
     } catch (JacksonException e) {
       line = parser.currentLocation().getLineNr();
       throw createError("invalid JSON: " + e.getOriginalMessage());
     } catch (IllegalArgumentException | MalformedDataException e) {
       throw createError(String.valueOf(e.getMessage()));
     }
+  }
+
+  private void addIdScheme(String type, IdScheme scheme) {
+    if (idSchemes.computeIfAbsent(type, _ -> scheme) != scheme) {
+      throw createError("\"distinctIds\" differs from that of earlier objects of the type " + type);
+    }
+  }
+
+  /** Returns the schemes that the objects so far have stated, by type. */
+  Map<String, IdScheme> getIdSchemes() {
+    return idSchemes;
   }
 
   /** Returns an error about the object that was read last. */

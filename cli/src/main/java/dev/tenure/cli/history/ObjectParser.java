@@ -19,12 +19,14 @@ import dev.tenure.core.storage.state.Operation.AddOutboxEntry;
 import dev.tenure.core.storage.state.Operation.Put;
 import dev.tenure.core.storage.state.Operation.SetAlarm;
 import dev.tenure.core.storage.state.OperationBatch;
+import dev.tenure.node.script.IdScheme;
 import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.Limits;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -52,6 +54,7 @@ final class ObjectParser {
           "name",
           "schemaVersion",
           "position",
+          "distinctIds",
           "entries",
           "alarms",
           "outbox",
@@ -114,6 +117,17 @@ final class ObjectParser {
         parseAppliedWork(node),
         epochs,
         PurgeMarks.getLimit(batches));
+  }
+
+  /**
+   * Returns the scheme that an object states. An export, which has a position, states the other by
+   * omission.
+   */
+  static Optional<IdScheme> parseIdScheme(JsonNode node) {
+    var fields = new JsonFields(node, OBJECT_FIELDS);
+    return fields.has("distinctIds") || fields.has("position")
+        ? Optional.of(fields.getFlag("distinctIds") ? IdScheme.DISTINCT : IdScheme.SHARED)
+        : Optional.empty();
   }
 
   private static ObjectImporter.DeletedName parseDeletedName(JsonFields fields, JsonNode node) {

@@ -83,8 +83,23 @@ public final class BuildCommand implements Callable<Integer> {
         outputFile == null ? project.resolve(".tenure/app.zip") : outputFile.toAbsolutePath();
     SortedMap<String, byte[]> files =
         new BundleBuilder(Installation.locate(), environment).buildFiles(project);
+    checkReplacement(bundle, Bundle.read(files).base());
     BundleBuilder.writeBundle(rollout == null ? files : rollout.combineFiles(files), bundle);
     System.out.println("Wrote " + bundle);
     return 0;
+  }
+
+  /** Nodes may run {@code bundle}, and would refuse to start again with {@code code} in it. */
+  private static void checkReplacement(Path bundle, Bundle.Code code) throws IOException {
+    try {
+      if (ApplicationJar.hasEntry(bundle, Bundle.MANIFEST_NAME)) {
+        code.checkNoTypeIsOrphaned(Bundle.read(bundle).base().getTypeNames());
+      }
+    } catch (IllegalArgumentException e) {
+      throw new OperatorException(
+          "cannot replace %s: %s. For another application or a rollback, delete that file first"
+              .formatted(bundle, e.getMessage()),
+          e);
+    }
   }
 }

@@ -144,6 +144,9 @@ final class HttpExchange {
   private void serveEntry(ScriptApplication script, RequestTarget target)
       throws RequestRejectedException {
     context.origins.checkHost(request.headers());
+    if (!script.isStarted()) {
+      throw new RequestRejectedException(createNotReadyError(Readiness.WAITING_FOR_BUCKET));
+    }
     var _ =
         script
             .fetch(createScriptRequest(target.path(), target.query()))

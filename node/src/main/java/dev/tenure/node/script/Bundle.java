@@ -46,6 +46,8 @@ public record Bundle(Code base, @Nullable Code candidate, int candidatePercent) 
    * The files that a worker needs.
    *
    * @param stubOnlyTypes the types whose {@code fetch} no client reaches, whatever their access
+   * @param idSchemes those that the configuration names
+   * @param deletedTypes the types whose objects the application gives up on purpose
    */
   public record Code(
       int protocol,
@@ -53,7 +55,28 @@ public record Bundle(Code base, @Nullable Code candidate, int candidatePercent) 
       SortedMap<String, byte[]> files,
       Types types,
       boolean hasEntry,
-      Set<String> stubOnlyTypes) {}
+      Set<String> stubOnlyTypes,
+      Map<String, IdScheme> idSchemes,
+      Set<String> deletedTypes) {
+    public Set<String> getTypeNames() {
+      return types.accessByType().keySet();
+    }
+
+    /**
+     * Throws if one of {@code earlierTypes} is neither a type of this code nor declared deleted.
+     */
+    public void checkNoTypeIsOrphaned(Set<String> earlierTypes) {
+      for (String type : earlierTypes) {
+        if (!getTypeNames().contains(type) && !deletedTypes.contains(type)) {
+          throw new IllegalArgumentException(
+              ("no class has the type \"%s\" any more, so its objects would be out of reach. In"
+                      + " wrangler.json or its equivalent, set tenure.classes.CLASS.type to \"%1$s\""
+                      + " if its class was renamed, or add \"%1$s\" to tenure.deleted_types")
+                  .formatted(type));
+        }
+      }
+    }
+  }
 
   /**
    * What only a restart can change.
@@ -104,7 +127,30 @@ public record Bundle(Code base, @Nullable Code candidate, int candidatePercent) 
     }
   }
 
+  /** Whether all its workers know the scheme {@code DISTINCT}. */
+  boolean hasIdSchemes() {
+    return listVersions().stream().allMatch(code -> code.protocol() > MIN_PROTOCOL);
+  }
+
+  /** Throws unless all its code can run with {@code schemes}. */
+  void checkIdSchemes(Map<String, IdScheme> schemes) {
+    for (Code code : listVersions()) {
+      for (String type : code.getTypeNames()) {
+        IdScheme scheme = schemes.get(type);
+        if (scheme == IdScheme.DISTINCT && code.protocol() == MIN_PROTOCOL) {
+          throw new IllegalArgumentException(
+              "it would change the ids of the type %s; run tenure build again".formatted(type));
+        } else if (code.idSchemes().getOrDefault(type, scheme) != scheme) {
+          throw new IllegalArgumentException(
+              "a change of the ids of the type %s from \"%s\" needs a restart"
+                  .formatted(type, scheme));
+        }
+      }
+    }
+  }
+
   static void checkSameTypes(Code running, Code next) {
+    next.checkNoTypeIsOrphaned(running.getTypeNames());
     if (!running.types().equals(next.types())) {
       throw new IllegalArgumentException(
           "a change of the types, their access or their tracked events needs a restart: %s becomes %s"
@@ -167,11 +213,15 @@ public record Bundle(Code base, @Nullable Code candidate, int candidatePercent) 
     }
     var accessByType = new TreeMap<String, String>();
     var stubOnlyTypes = new HashSet<String>();
+    var idSchemes = new TreeMap<String, IdScheme>();
     for (JsonNode type : manifest.path("types")) {
       String name = type.path("type").asString("");
       accessByType.put(name, type.path("access").asString(""));
       if (type.path("isFetchStubOnly").booleanValue(false)) {
         stubOnlyTypes.add(name);
+      }
+      if (type.has("ids")) {
+        idSchemes.put(name, JsonMapper.shared().treeToValue(type.get("ids"), IdScheme.class));
       }
     }
     var content = new ByteWriter();
@@ -188,6 +238,8 @@ public record Bundle(Code base, @Nullable Code candidate, int candidatePercent) 
         files,
         new Types(accessByType, options),
         manifest.path("hasEntry").booleanValue(false),
-        stubOnlyTypes);
+        stubOnlyTypes,
+        idSchemes,
+        Set.copyOf(manifest.path("deletedTypes").valueStream().map(JsonNode::asString).toList()));
   }
 }

@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * The files of one version of the code. Intact files are never written again, so that a node starts
@@ -15,14 +17,19 @@ import java.util.Map;
  * <p>Thread: any but a shard.
  */
 final class CodeFiles {
+  /** The node adds it to the files of the bundle. */
+  private static final String ID_SCHEMES_NAME = "id-schemes.json";
+
   private final Path directory;
   private final Map<String, byte[]> contentByName;
   private final AssetFiles assets;
 
   /** A version may be deployed again while its earlier workers finish, so each has a number. */
-  CodeFiles(Path parent, int number, Path bundlePath, Bundle.Code code) {
+  CodeFiles(
+      Path parent, int number, Path bundlePath, Bundle.Code code, Map<String, IdScheme> idSchemes) {
     this.directory = parent.resolve(code.digest() + "-" + number);
-    this.contentByName = code.files();
+    this.contentByName = new TreeMap<>(code.files());
+    contentByName.put(ID_SCHEMES_NAME, JsonMapper.shared().writeValueAsBytes(idSchemes));
     this.assets = new AssetFiles(bundlePath, code, directory);
   }
 

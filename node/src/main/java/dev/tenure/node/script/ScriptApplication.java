@@ -20,9 +20,11 @@ import dev.tenure.core.session.routing.Router;
 import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.node.app.ApplicationJar;
 import dev.tenure.node.app.StaticPage;
+import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.loop.ThreadClass;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
+import dev.tenure.wire.MalformedDataException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -61,6 +63,7 @@ public final class ScriptApplication {
 
   private volatile List<Router> routers = List.of();
   private volatile @Nullable Deployment deployment;
+  private volatile Map<String, IdScheme> idSchemes = Map.of();
   private int startedVersionCount;
 
   private record Deployment(
@@ -88,12 +91,26 @@ public final class ScriptApplication {
     this.events = events;
   }
 
+  /** Reads the bundle. Its code runs only from {@link #start} on. */
+  public void load() throws IOException {
+    deployment = readBundle(null);
+  }
+
   /**
-   * Makes the first deploy, and counts the workers in {@code memory} from then on. {@code
-   * onUnusable} gets the cause if a worker does not start again.
+   * Checks the bundle against the cluster's stored types, starts its workers, and counts them in
+   * {@code memory} from then on. {@code onUnusable} gets the cause if a worker does not start
+   * again.
    */
-  public void start(MemoryBudget memory, Consumer<String> onUnusable) throws IOException {
-    deploy();
+  public void start(TypeRegistry registry, MemoryBudget memory, Consumer<String> onUnusable) {
+    Deployment loaded = getDeployment();
+    try {
+      idSchemes = registry.assignIdSchemes(loaded.bundle());
+      CodeFiles.adoptDirectories(config.directory(), loaded.bundle().listVersions());
+      startVersions(loaded);
+      registry.recordApplication(loaded.bundle().base());
+    } catch (IllegalArgumentException | MalformedDataException | IOException e) {
+      throw new OperatorException("cannot start application " + path + ": " + e.getMessage(), e);
+    }
     ThreadClass.BACKGROUND.createThread("worker-memory", () -> countMemory(memory)).start();
     ThreadClass.BACKGROUND
         .createThread("worker-supervisor", () -> superviseWorkers(onUnusable))
@@ -102,10 +119,20 @@ public final class ScriptApplication {
 
   /** Reads the bundle, starts workers for its new code, and moves the objects to them. */
   public synchronized void deploy() throws IOException {
-    Deployment previous = deployment;
-    if (previous != null) {
-      Bundle.checkFitsHeap(path);
+    if (!isStarted()) {
+      throw new OperatorException("the node is waiting for the bucket");
     }
+    Bundle.checkFitsHeap(path);
+    startVersions(readBundle(getDeployment().bundle()));
+  }
+
+  /** Whether the entry and the assets can answer. */
+  public boolean isStarted() {
+    return !getDeployment().versionsByDigest().isEmpty();
+  }
+
+  /** Returns a deployment without versions, which may replace {@code running}. */
+  private Deployment readBundle(@Nullable Bundle running) throws IOException {
     var bundles = new Bundle[1];
     ApplicationJar archive =
         ApplicationJar.load(
@@ -114,26 +141,26 @@ public final class ScriptApplication {
             Bundle::isKeptInMemory,
             entries -> {
               bundles[0] = Bundle.read(entries);
-              if (previous != null) {
-                Bundle.checkSameTypes(previous.bundle().base(), bundles[0].base());
+              if (running != null) {
+                Bundle.checkSameTypes(running.base(), bundles[0].base());
+                bundles[0].checkIdSchemes(idSchemes);
               }
               return createDefinitions(bundles[0].base());
             });
-    if (previous == null) {
-      CodeFiles.adoptDirectories(config.directory(), bundles[0].listVersions());
-    }
-    Map<String, CodeVersion> oldVersions =
-        previous == null ? Map.of() : previous.versionsByDigest();
-    var versions = new HashMap<>(oldVersions);
+    return new Deployment(archive, bundles[0], Map.of());
+  }
+
+  private synchronized void startVersions(Deployment next) throws IOException {
+    var versions = new HashMap<>(getDeployment().versionsByDigest());
     try {
       var used = new HashMap<String, CodeVersion>();
-      for (Bundle.Code code : bundles[0].listVersions()) {
+      for (Bundle.Code code : next.bundle().listVersions()) {
         CodeVersion version = versions.get(code.digest());
         version = version == null ? startVersion(code) : version;
         versions.put(code.digest(), version);
         used.put(code.digest(), version);
       }
-      deployment = new Deployment(archive, bundles[0], used);
+      deployment = new Deployment(next.archive(), next.bundle(), used);
     } finally {
       versions.values().forEach(this::retireUnusedWork);
     }
@@ -147,8 +174,8 @@ public final class ScriptApplication {
   /** Returns the answer to a plain GET of {@code encodedPath}, if that needs no worker. */
   public Optional<StaticPage> findAsset(String encodedPath) {
     Deployment current = getDeployment();
-    return Optional.ofNullable(
-        current.getVersion(current.bundle().base()).pages().get(encodedPath));
+    return Optional.ofNullable(current.versionsByDigest().get(current.bundle().base().digest()))
+        .map(version -> version.pages().get(encodedPath));
   }
 
   public boolean hasEntry() {
@@ -211,7 +238,7 @@ public final class ScriptApplication {
   }
 
   private CodeVersion startVersion(Bundle.Code code) throws IOException {
-    var files = new CodeFiles(config.directory(), ++startedVersionCount, path, code);
+    var files = new CodeFiles(config.directory(), ++startedVersionCount, path, code, idSchemes);
     CodeVersion version =
         CodeVersion.start(
             code.digest(),
@@ -226,11 +253,10 @@ public final class ScriptApplication {
 
   /** Takes from {@code version} the objects that now run another, and ends it if it is unused. */
   private void retireUnusedWork(CodeVersion version) {
-    Deployment current = deployment;
     for (ShardWorker worker : version.listWorkers()) {
       worker.retireInstances(objectId -> !version.equals(getDeployment().getVersion(objectId)));
     }
-    if (current == null || !current.versionsByDigest().containsValue(version)) {
+    if (!getDeployment().versionsByDigest().containsValue(version)) {
       version.stop(() -> runningVersions.remove(version));
     }
   }
