@@ -22,6 +22,7 @@ import type { ActivateMessage, Commit, WireSocket } from '../src/worker/protocol
 import { type Context, Section } from '../src/worker/section.js';
 import { enqueueCheck } from '../src/worker/sql/check-queue.js';
 import { Connection as SqlConnection } from '../src/worker/sql/connection.js';
+import { Response } from '../src/worker/web/http.js';
 import { runWhenAdmitted } from '../src/worker/web/promise.js';
 import { createEarlierFile, damageIndex } from './earlier-file.js';
 import type { NodeCopy } from './node-copy.js';

@@ -13,13 +13,14 @@ import {
   type AssetFile,
   type Site,
 } from '../assets/site.js';
+import { setStreamLength } from './bodies/byte-streams.js';
 import { runGatedIo } from './input-gate.js';
-import { Request, Response, type AnyRequest, type AnyResponse } from './web/http.js';
+import { Request, Response } from './web/http.js';
 import { followRedirects } from './web/redirects.js';
 
 const CHUNK_BYTES = 256 << 10;
 
-function describeRequest({ method, url, headers }: AnyRequest): AssetRequest {
+function describeRequest({ method, url, headers }: Request): AssetRequest {
   return { method, url: new URL(url), headers };
 }
 
@@ -59,7 +60,7 @@ export class Assets {
 
   /** The value of `assets.binding`. */
   readonly binding = {
-    fetch: async (input: RequestInfo | URL, init?: RequestInit): Promise<AnyResponse> => {
+    fetch: async (input: RequestInfo | URL, init?: RequestInit): Promise<Response> => {
       const { method, url, headers, redirect } = new Request(input, init);
       const first = { method, url, headers: [...headers], body: null };
       const sendRequest = (next: typeof first) =>
@@ -69,13 +70,13 @@ export class Assets {
   };
 
   /** Answers a request that only the assets answer. */
-  serveRequest(request: AnyRequest): Response {
+  serveRequest(request: Request): Response {
     const described = describeRequest(request);
     return this.#createResponse(described, this.#router.resolveRequest(described));
   }
 
   /** Returns undefined if the entry answers. It also gets what no file can: writes and upgrades. */
-  findResponse(request: AnyRequest): Response | undefined {
+  findResponse(request: Request): Response | undefined {
     const described = describeRequest(request);
     const isUpgrade = request.headers.get('upgrade')?.toLowerCase() === 'websocket';
     const resolution = isUpgrade ? undefined : this.#router.routeRequest(described);
@@ -96,7 +97,8 @@ export class Assets {
     } else if (file && request.method === 'HEAD') {
       values.set('content-length', String(file.byteCount));
     }
-    const body = file && request.method === 'GET' ? streamFile(file) : null;
+    const body =
+      file && request.method === 'GET' ? setStreamLength(streamFile(file), file.byteCount) : null;
     // `_headers` may declare that a file is compressed already.
     return new Response(body, { status, headers: [...values], encodeBody: 'manual' });
   }

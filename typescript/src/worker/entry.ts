@@ -16,7 +16,8 @@ import type {
 } from './protocol.js';
 import { DurableObjectId } from './stubs/object-id.js';
 import { reportUncaught } from './uncaught.js';
-import { bufferResponse, createRequest, findRequestProblem, Response } from './web/http.js';
+import { Response, type Request } from './web/http.js';
+import { decodeRequest, encodeResponse, findRequestProblem } from './web/messages.js';
 import type { SocketState } from './web/web-socket.js';
 
 interface EntryHandler {
@@ -50,9 +51,10 @@ export async function serveEntry(
   defaultExport: unknown,
   request: BufferedRequest,
 ): Promise<BufferedResponse> {
+  const encode = (response: unknown) => encodeResponse(response, request, describeClosedUpgrade);
   const problem = findRequestProblem(request);
   if (problem !== undefined) {
-    return bufferResponse(new Response(problem, { status: 400 }), describeClosedUpgrade);
+    return encode(new Response(problem, { status: 400 }));
   }
   try {
     const handler = (
@@ -61,15 +63,18 @@ export async function serveEntry(
         : defaultExport
     ) as EntryHandler;
     const response = handler.fetch
-      ? await trackEntryWork(handler.fetch(createRequest(request), env, context))
+      ? await trackEntryWork(handler.fetch(decodeRequest(request), env, context))
       : new Response('Not found', { status: 404 });
-    return await bufferResponse(response, describeClosedUpgrade);
+    return await encode(response);
   } catch (error) {
-    return bufferResponse(handleEntryError(error), describeClosedUpgrade);
+    return encode(handleEntryError(error));
   }
 }
 
 function handleEntryError(error: unknown): Response {
+  if (error instanceof RefusedError && error.code === 'too_large') {
+    return new Response(error.message, { status: 413 });
+  }
   const retryAfterSeconds = findRetryAfterSeconds(error);
   if (retryAfterSeconds === undefined) {
     reportUncaught('Uncaught in fetch():', error, undefined);
@@ -88,7 +93,7 @@ export async function authorizeClient(
 ): Promise<{ principal: Principal } | { failure: Failure }> {
   try {
     const id = new DurableObjectId(type, name);
-    const accessRequest = { id, request: createRequest(request), token, isWebSocket };
+    const accessRequest = { id, request: decodeRequest(request), token, isWebSocket };
     const principal = await (objectClass as AccessRule).authorize(accessRequest, env);
     if (!principal) {
       return {

@@ -9,11 +9,11 @@ import { Assets } from './assets.js';
 import { env } from './modules/cloudflare-workers.js';
 import { createUnsupported } from './modules/unsupported.js';
 import { setIdSchemes, type IdScheme } from './stubs/object-id.js';
-import type { AnyRequest } from './web/http.js';
+import type { Request } from './web/http.js';
 import { startWorker } from './worker.js';
 
 interface Entry {
-  fetch?(request: AnyRequest, env: unknown, context: unknown): unknown;
+  fetch?(request: Request, env: unknown, context: unknown): unknown;
 }
 
 /** Returns an entry that asks `assets` before `defaultExport`. */

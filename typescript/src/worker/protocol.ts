@@ -3,11 +3,28 @@
 /** An offset and a length in the blob of the same frame. */
 export type Bytes = readonly [offset: number, length: number];
 
+/** A body that follows in `stream` messages, in place of `body`. */
+export interface StreamReference {
+  id: number;
+  length?: number;
+}
+
+/** The receiver of a body sends `credit` and `cancel`. Its sender waits for the first credit. */
+export type StreamMessage = { t: 'stream'; id: number } & (
+  | { kind: 'data'; data: Bytes }
+  | { kind: 'end' }
+  | { kind: 'failure' | 'cancel'; reason: string }
+  | { kind: 'credit'; byteCount: number }
+);
+
 export interface WireRequest {
   method: string;
   url: string;
   headers: [string, string][];
   body: Bytes;
+  stream?: StreamReference;
+  /** Whether the response may have a `stream`. */
+  acceptsStream?: true;
   /** Then `url` is the name of a method. Clients cannot set this. */
   isRpc?: true;
 }
@@ -30,6 +47,7 @@ export interface WireResponse {
   status: number;
   headers: [string, string][];
   body: Bytes;
+  stream?: StreamReference;
   socket?: UpgradeTicket | ClosedUpgrade;
 }
 
@@ -124,6 +142,7 @@ export interface AuthorizeMessage extends ObjectAddress {
 
 export type HostMessage =
   | StartMessage
+  | StreamMessage
   | ActivateMessage
   | AuthorizeMessage
   | { t: 'fetch'; id: number; request: WireRequest }
@@ -189,6 +208,7 @@ export interface Commit {
 }
 
 export type WorkerMessage =
+  | StreamMessage
   | { t: 'ready'; answersDrain: true }
   | { t: 'drained'; id: number }
   | { t: 'fetched'; id: number; response: WireResponse }

@@ -1,5 +1,6 @@
 import { connect } from 'node:net';
 import { hasFeature, type ApplicationConfiguration } from '../configuration.js';
+import { connectStreams, dispatchStreamMessage } from './bodies/stream-link.js';
 import { Channel, type FrameBlob } from './channel.js';
 import { drainEntryWork } from './entry-work.js';
 import { authorizeClient, serveEntry } from './entry.js';
@@ -86,6 +87,7 @@ class Worker {
   }
 
   async #start({ settings, timeoutMillis, maxMemoryBytes }: StartMessage): Promise<void> {
+    connectStreams(this.#channel);
     startWatchdog({ faultPath: `${this.#socketPath}.fault`, timeoutMillis, maxMemoryBytes });
     startMemoryGuard((g, message, isGuilty) =>
       this.#channel.sendMessage({ t: 'abort', g, message, repeatsEvents: true, isGuilty }),
@@ -128,6 +130,9 @@ class Worker {
     switch (message.t) {
       case 'event':
         return this.#instances.get(message.g)?.enqueueEvent(message, blob);
+      case 'stream':
+        dispatchStreamMessage(message, blob);
+        return;
       case 'principal':
         return this.#instances.get(message.g)?.updatePrincipal(message.socket, message.principal);
       case 'released':

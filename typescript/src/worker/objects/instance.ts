@@ -24,7 +24,7 @@ import type { ObjectStore } from '../storage/object-store.js';
 import { CallAdmission } from '../stubs/call-order.js';
 import { DurableObjectId } from '../stubs/object-id.js';
 import { serveRpc } from '../stubs/rpc.js';
-import { bufferResponse, createRequest } from '../web/http.js';
+import { decodeRequest, encodeResponse } from '../web/messages.js';
 import { clearTimer, setTimeout } from '../web/timers.js';
 import { Committer } from './committer.js';
 import { Connection, copyPayload } from './connections.js';
@@ -192,9 +192,10 @@ export class Instance implements InstanceParts {
         ? serveMergeStep(this.store, request)
         : serveRpc(this.#object, request, (error) => this.#countFailure(error));
     }
-    const response = await this.#callHandler('fetch', createRequest(request));
-    return bufferResponse(
+    const response = await this.#callHandler('fetch', decodeRequest(request));
+    return encodeResponse(
       response,
+      request,
       (state) => ({
         ...DurableObjectId.getAddress(this.id),
         token: this.plainSockets.getToken(state),

@@ -1,8 +1,15 @@
+import { cancelStream } from '../bodies/stream-link.js';
 import { callAsPromise, convertToString } from '../conversions.js';
 import { getCurrentSection, runGatedIo } from '../input-gate.js';
-import type { BufferedRequest, BufferedResponse, ObjectAddress } from '../protocol.js';
+import type {
+  BufferedRequest,
+  BufferedResponse,
+  ObjectAddress,
+  StreamReference,
+} from '../protocol.js';
 import { registerHostClass } from '../storage/cloneable.js';
-import { bufferRequest, createResponse, Request } from '../web/http.js';
+import { findSignal, Request } from '../web/http.js';
+import { decodeResponse, encodeRequest } from '../web/messages.js';
 import { followRedirects } from '../web/redirects.js';
 import { CallSequence } from './call-order.js';
 import { DurableObjectId } from './object-id.js';
@@ -13,15 +20,33 @@ export type Invoker = (
   request: BufferedRequest,
 ) => Promise<BufferedResponse>;
 
-/** The call itself goes on. */
-function stopWaitingOnAbort<Value>(outcome: Promise<Value>, signal: AbortSignal): Promise<Value> {
+/** The call itself goes on, but the stream of its response is cancelled. */
+function stopWaitingOnAbort(
+  outcome: Promise<BufferedResponse>,
+  signal: AbortSignal,
+): Promise<BufferedResponse> {
   return new Promise((resolve, reject) => {
     const rejectWithReason = () => reject(signal.reason as Error);
     signal.addEventListener('abort', rejectWithReason);
+    const handleResponse = (response: BufferedResponse) => {
+      if (response.stream) {
+        cancelOnAbort(response.stream, signal);
+      }
+      resolve(response);
+    };
     void outcome
-      .then(resolve, reject)
+      .then(handleResponse, reject)
       .then(() => signal.removeEventListener('abort', rejectWithReason));
   });
+}
+
+function cancelOnAbort(stream: StreamReference, signal: AbortSignal): void {
+  const cancel = () => cancelStream(stream, 'its request was aborted');
+  if (signal.aborted) {
+    cancel();
+  } else {
+    signal.addEventListener('abort', cancel, { once: true });
+  }
 }
 
 /** Any member other than `id`, `name` and `fetch` is an RPC. Requests leave in the order of the calls. */
@@ -39,22 +64,31 @@ function createStub(id: DurableObjectId, invoke: Invoker): object {
       throw request.reason;
     }
     const owner = getCurrentSection()?.gate.owner;
-    return runGatedIo(async () => {
-      await owner?.waitForOutputGate();
-      const target = DurableObjectId.getAddress(id);
-      signal?.throwIfAborted();
-      const outcome = calls.sendCall(request.value, (ordered) => invoke(target, ordered));
-      return signal ? stopWaitingOnAbort(outcome, signal) : outcome;
-    });
+    const { stream } = request.value;
+    const sendCall = async () => {
+      let response: BufferedResponse | undefined;
+      try {
+        await owner?.waitForOutputGate();
+        const target = DurableObjectId.getAddress(id);
+        signal?.throwIfAborted();
+        const outcome = calls.sendCall(request.value, (ordered) => invoke(target, ordered));
+        return (response = await (signal ? stopWaitingOnAbort(outcome, signal) : outcome));
+      } finally {
+        // The node does this after a streamed response.
+        if (stream && !response?.stream) {
+          cancelStream(stream, 'the request has ended before its body was read');
+        }
+      }
+    };
+    return runGatedIo(sendCall);
   };
   const callMember = (member: string, parameters: unknown[] | null) =>
     sendRequest(() => encodeRpcRequest(member, parameters)).then(decodeRpcResponse);
   const fetch = async (input: RequestInfo | URL, init?: RequestInit) => {
     const request = new Request(input, init);
-    const signal = init?.signal ?? (input instanceof Request ? input.signal : undefined);
     const sendFetch = (outbound: BufferedRequest | Promise<BufferedRequest>) =>
-      sendRequest(() => outbound, signal).then(createResponse);
-    const first = bufferRequest(request);
+      sendRequest(() => outbound, findSignal(request)).then(decodeResponse);
+    const first = encodeRequest(request);
     const response = await sendFetch(first);
     return followRedirects(request.redirect, await first, response, sendFetch);
   };

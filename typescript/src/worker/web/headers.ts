@@ -21,7 +21,7 @@ function decodeValue(encoded: string): string {
 }
 
 /** Node's constructors copy an instance of `Headers` without calling its methods. */
-export function encodeHeaders(init: HeadersInit | undefined): HeadersInit | undefined {
+function encodeHeaders(init: HeadersInit | undefined): HeadersInit | undefined {
   if (init instanceof NativeHeaders || Object(init) !== init || init === undefined) {
     return init;
   }
@@ -29,13 +29,44 @@ export function encodeHeaders(init: HeadersInit | undefined): HeadersInit | unde
   return pairs.map((pair) => Array.from(pair, encodeValue) as [string, string]);
 }
 
-/** Returns the form in which headers travel. */
-export function listEncodedHeaders(headers: globalThis.Headers): [string, string][] {
-  return [...entries.call(headers)];
-}
+/** The form in which headers travel. Nobody modifies it. */
+export type HeaderPairs = [string, string][];
 
-export function createHeadersFromEncoded(pairs: [string, string][]): HeadersInit {
-  return pairs.some(([, value]) => NON_ASCII.test(value)) ? new NativeHeaders(pairs) : pairs;
+/** The headers of one message. They become `Headers` only if the program asks for them. */
+export class HeaderState {
+  #value: HeaderPairs | globalThis.Headers;
+
+  constructor(value: HeaderPairs | globalThis.Headers) {
+    this.#value = value;
+  }
+
+  /** Throws if `init` is not valid. */
+  static from(init: HeadersInit | undefined): HeaderState {
+    if (init instanceof NativeHeaders) {
+      return new HeaderState([...entries.call(init)]);
+    }
+    return new HeaderState(init === undefined ? [] : new NativeHeaders(encodeHeaders(init)));
+  }
+
+  get headers(): globalThis.Headers {
+    return Array.isArray(this.#value)
+      ? (this.#value = new NativeHeaders(this.#value))
+      : this.#value;
+  }
+
+  listPairs(): HeaderPairs {
+    return Array.isArray(this.#value) ? this.#value : [...entries.call(this.#value)];
+  }
+
+  setDefaultType(type: string): void {
+    const pairs = this.listPairs();
+    const hasType = pairs.some(([name]) => name.toLowerCase() === 'content-type');
+    this.#value = hasType ? pairs : [...pairs, ['content-type', type]];
+  }
+
+  clone(): HeaderState {
+    return new HeaderState(this.listPairs());
+  }
 }
 
 function* iterateEntries(this: globalThis.Headers): Generator<[string, string]> {

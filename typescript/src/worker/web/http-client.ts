@@ -43,6 +43,8 @@ export interface OutboundRequest {
   url: string;
   headers: [string, string][];
   body: Uint8Array;
+  /** Takes the place of `body`. */
+  stream?: { body: Readable; length: number | undefined };
 }
 
 /** `body` is decoded, and `headers` describe it so. */
@@ -73,7 +75,7 @@ function describeResponse(message: http.IncomingMessage, method: string): Inboun
 
 /** Rejects with the reason of `signal`, or with a `TypeError` whose `cause` is the network's error. */
 export function sendHttpRequest(
-  { method, url, headers, body }: OutboundRequest,
+  { method, url, headers, body, stream: upload }: OutboundRequest,
   signal: AbortSignal,
 ): Promise<InboundResponse> {
   return new Promise((resolve, reject) => {
@@ -89,6 +91,8 @@ export function sendHttpRequest(
         ...DEFAULT_HEADERS,
         ...Object.fromEntries(headers),
         ...(body.length > 0 && { 'content-length': body.length }),
+        ...(upload?.length !== undefined && { 'content-length': upload.length }),
+        ...(upload && upload.length === undefined && { 'transfer-encoding': 'chunked' }),
       },
       agent: client.agent,
       maxHeaderSize: MAX_HEADER_BYTES,
@@ -111,7 +115,11 @@ export function sendHttpRequest(
       .on('response', (message) => {
         stream = message;
         resolve(describeResponse(message, method));
-      })
-      .end(body);
+      });
+    if (upload === undefined) {
+      request.end(body);
+    } else {
+      pipeline(upload.body, request, (error) => error && request.destroy(error));
+    }
   });
 }

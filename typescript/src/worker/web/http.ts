@@ -1,51 +1,239 @@
-/** Cloudflare's extensions of `Request` and `Response`, and their conversion to and from messages. */
-import { viewBytes } from '../conversions.js';
-import { runGatedIo } from '../input-gate.js';
-import { checkSize, MAX_PAYLOAD_BYTES, MAX_RESPONSE_BYTES } from '../limits.js';
-import type { BufferedRequest, BufferedResponse } from '../protocol.js';
-import { RefusedError } from '../refused-error.js';
-import { findCodec } from './content-encoding.js';
-import { createHeadersFromEncoded, encodeHeaders, listEncodedHeaders } from './headers.js';
-import { getSocketState, SocketState, type WebSocket } from './web-socket.js';
+/**
+ * Cloudflare's `Request` and `Response`. Unlike Node's, they create their stream, headers and signal
+ * only on demand, which most calls of a stub never need.
+ */
+import { inspect, type InspectOptions } from 'node:util';
+import {
+  BodyState,
+  extractContent,
+  parseForm,
+  readContent,
+  type Content,
+} from '../bodies/body-content.js';
+import type { ByteStream } from '../bodies/byte-streams.js';
+import { convertToString, viewBytes } from '../conversions.js';
+import { HeaderState, type HeaderPairs } from './headers.js';
+import type { WebSocket } from './web-socket.js';
 
 const SWITCHING_PROTOCOLS = 101;
-const STATUSES_WITHOUT_BODY = new Set([SWITCHING_PROTOCOLS, 204, 205, 304]);
-const FORBIDDEN_METHOD = /^(?:CONNECT|TRACE|TRACK)$/i;
-const URL_WITH_CREDENTIALS = /^https?:\/\/[^/?#]*@/;
+export const STATUSES_WITHOUT_BODY = new Set([SWITCHING_PROTOCOLS, 204, 205, 304]);
+const REDIRECT_STATUSES = new Set([301, 302, 303, 307, 308]);
+const REDIRECT_MODES = new Set<unknown>(['follow', 'manual', 'error']);
+const METHOD = /^[\w!#$%&'*+.^`|~-]+$/;
+const STANDARD_METHOD = /^(?:DELETE|GET|HEAD|OPTIONS|PATCH|POST|PUT)$/i;
+export const FORBIDDEN_METHOD = /^(?:CONNECT|TRACE|TRACK)$/i;
 
-const { Request: NativeRequest, Response: NativeResponse } = globalThis;
-export type AnyRequest = globalThis.Request;
-export type AnyResponse = globalThis.Response;
+const decoder = new TextDecoder();
 
-function isInstance(checkedClass: object, value: unknown): boolean {
-  const { prototype } = checkedClass as { prototype: object };
-  return Object.prototype.isPrototypeOf.call(prototype, value as object);
-}
+/** The parts of a message, which the runtime passes to a constructor in place of a body. */
+export class MessageParts {
+  constructor(
+    readonly headers: HeaderState,
+    readonly body: BodyState | undefined,
+  ) {}
 
-/** `init` may also be a request or a response, whose headers are encoded already. */
-function encodeInit<Init extends { headers?: HeadersInit }>(
-  init: Init | undefined,
-): Init | undefined {
-  const headers = encodeHeaders(init?.headers);
-  if (!init || headers === init.headers) {
-    return init;
-  }
-  // Its members may be inherited, or getters.
-  return new Proxy({} as Init, {
-    get: (_target, name) => (name === 'headers' ? headers : Reflect.get(init, name)),
-  });
-}
-
-export class Request extends NativeRequest {
-  constructor(input: RequestInfo | URL, init?: RequestInit) {
-    // Node demands this option with a stream.
-    const needsDuplex = init?.body instanceof ReadableStream && !(init instanceof NativeRequest);
-    super(input, encodeInit(needsDuplex ? ({ ...init, duplex: 'half' } as RequestInit) : init));
+  static fromEncoded(headers: HeaderPairs, content: Content | undefined): MessageParts {
+    return new MessageParts(new HeaderState(headers), content && new BodyState(content));
   }
 
-  /** `clone()` returns an instance of Node's class. */
-  static override [Symbol.hasInstance](value: unknown): boolean {
-    return isInstance(this === Request ? NativeRequest : this, value);
+  /** `body` is a constructor's argument. */
+  static fromInit(headers: HeaderState, body: unknown): MessageParts {
+    if (body === null || body === undefined) {
+      return new MessageParts(headers, undefined);
+    }
+    const [content, type] = extractContent(body);
+    if (type !== undefined) {
+      headers.setDefaultType(type);
+    }
+    return new MessageParts(headers, new BodyState(content));
+  }
+
+  clone(): MessageParts {
+    return new MessageParts(this.headers.clone(), this.body?.clone());
+  }
+}
+
+export let getParts: (message: Body) => MessageParts;
+
+/** What requests and responses share. */
+class Body {
+  readonly #parts: MessageParts;
+
+  static {
+    getParts = (message) => message.#parts;
+  }
+
+  constructor(parts: MessageParts) {
+    this.#parts = parts;
+  }
+
+  get headers(): Headers {
+    return this.#parts.headers.headers;
+  }
+
+  get body(): ByteStream | null {
+    return this.#parts.body?.stream ?? null;
+  }
+
+  get bodyUsed(): boolean {
+    return this.#parts.body?.isUsed ?? false;
+  }
+
+  async bytes(): Promise<Uint8Array<ArrayBuffer>> {
+    return this.#readBytes();
+  }
+
+  async arrayBuffer(): Promise<ArrayBuffer> {
+    return (await this.#readBytes()).buffer;
+  }
+
+  async text(): Promise<string> {
+    const text = this.#readText();
+    return typeof text === 'string' ? text : await text;
+  }
+
+  async json(): Promise<unknown> {
+    const text = this.#readText();
+    return JSON.parse(typeof text === 'string' ? text : await text);
+  }
+
+  async blob(): Promise<Blob> {
+    return new Blob([await this.#readBytes()], { type: this.headers.get('content-type') ?? '' });
+  }
+
+  async formData(): Promise<FormData> {
+    return parseForm(await this.#readBytes(), this.headers.get('content-type') ?? '');
+  }
+
+  #readBytes(): Promise<Uint8Array<ArrayBuffer>> {
+    return readContent(this.#parts.body?.takeContent() ?? new Uint8Array());
+  }
+
+  #readText(): string | Promise<string> {
+    const content = this.#parts.body?.takeContent() ?? new Uint8Array();
+    return content instanceof Uint8Array
+      ? decoder.decode(content)
+      : readContent(content).then((bytes) => decoder.decode(bytes));
+  }
+}
+
+/** Another request or response as `init` passes its headers on without building them. */
+function copyHeaders(init: { headers?: HeadersInit } | undefined): HeaderState {
+  return init instanceof Body ? getParts(init).headers.clone() : HeaderState.from(init?.headers);
+}
+
+function parseUrl(input: unknown): string {
+  const text = convertToString(input);
+  try {
+    return new URL(text).href;
+  } catch {
+    throw new TypeError(`Invalid URL: ${text}`);
+  }
+}
+
+function normalizeMethod(input: unknown): string {
+  const method = convertToString(input);
+  if (!METHOD.test(method) || FORBIDDEN_METHOD.test(method)) {
+    throw new TypeError(`Invalid HTTP method string: ${method}`);
+  }
+  return STANDARD_METHOD.test(method) ? method.toUpperCase() : method;
+}
+
+interface ExtendedRequestInit extends Omit<RequestInit, 'body'> {
+  body?: BodyInit | MessageParts | null;
+  cf?: unknown;
+}
+
+/** Returns the signal that the program has given to `request`, without creating one. */
+export let findSignal: (request: Request) => AbortSignal | undefined;
+
+export class Request extends Body {
+  readonly #method: string;
+  readonly #url: string;
+  readonly #redirect: RequestRedirect;
+  readonly #cf: unknown;
+  #signal: AbortSignal | undefined;
+
+  static {
+    findSignal = (request) => request.#signal;
+  }
+
+  constructor(input: unknown, init?: ExtendedRequestInit | Request) {
+    const source = input instanceof Request ? input : undefined;
+    const url = source ? source.#url : parseUrl(input);
+    const method = init?.method === undefined ? source?.method : normalizeMethod(init.method);
+    const redirect = init?.redirect ?? source?.redirect ?? 'follow';
+    if (!REDIRECT_MODES.has(redirect)) {
+      throw new TypeError(`Invalid redirect value: ${redirect}`);
+    }
+    super(Request.#createParts(source, init, method ?? 'GET'));
+    this.#method = method ?? 'GET';
+    this.#url = url;
+    this.#redirect = redirect;
+    this.#cf = init?.cf ?? source?.cf;
+    const signal = init instanceof Request ? init.#signal : init?.signal;
+    this.#signal = signal === undefined ? source && source.#signal : (signal ?? undefined);
+  }
+
+  static #createParts(
+    source: Request | undefined,
+    init: ExtendedRequestInit | Request | undefined,
+    method: string,
+  ): MessageParts {
+    const body = init instanceof Request ? undefined : init?.body;
+    if (body instanceof MessageParts) {
+      return body;
+    }
+    const hasOwnHeaders = init instanceof Request || init?.headers !== undefined;
+    const headers = copyHeaders(hasOwnHeaders ? init : source);
+    const inherited =
+      body !== undefined
+        ? undefined
+        : ((init instanceof Request ? getParts(init).body : undefined) ??
+          (source && getParts(source).body));
+    if ((inherited ?? body ?? null) !== null && (method === 'GET' || method === 'HEAD')) {
+      throw new TypeError('Request with a GET or HEAD method cannot have a body.');
+    }
+    return inherited
+      ? new MessageParts(headers, new BodyState(inherited.takeContent()))
+      : MessageParts.fromInit(headers, body);
+  }
+
+  get method(): string {
+    return this.#method;
+  }
+
+  get url(): string {
+    return this.#url;
+  }
+
+  get redirect(): RequestRedirect {
+    return this.#redirect;
+  }
+
+  get cf(): unknown {
+    return this.#cf;
+  }
+
+  get signal(): AbortSignal {
+    return (this.#signal ??= new AbortController().signal);
+  }
+
+  get integrity(): string {
+    return '';
+  }
+
+  get keepalive(): boolean {
+    return false;
+  }
+
+  clone(): Request {
+    return new Request(this, { body: getParts(this).clone() });
+  }
+
+  [inspect.custom](_depth: number, options: InspectOptions): string {
+    const { method, url, headers, redirect, bodyUsed } = this;
+    return `Request ${inspect({ method, url, headers, redirect, bodyUsed }, options)}`;
   }
 }
 
@@ -54,138 +242,121 @@ interface ExtendedResponseInit extends ResponseInit {
   encodeBody?: 'automatic' | 'manual';
 }
 
-/** The responses whose bodies the application has encoded itself. */
-const encodedResponses = new WeakSet<object>();
+/** Returns whether the program has applied the `Content-Encoding` itself. */
+export let isEncodedManually: (response: Response) => boolean;
+/** Records where the response of a `fetch` comes from. */
+export let setResponseUrl: (response: Response, url: string, isRedirected: boolean) => void;
 
-export class Response extends NativeResponse {
-  readonly webSocket: WebSocket | null;
+export class Response extends Body {
+  #status: number;
+  readonly #statusText: string;
+  readonly #webSocket: WebSocket | null;
+  readonly #isEncodedManually: boolean;
+  #url = '';
+  #isRedirected = false;
 
-  constructor(body?: BodyInit | null, init?: ExtendedResponseInit) {
+  static {
+    isEncodedManually = (response) => response.#isEncodedManually;
+    setResponseUrl = (response, url, isRedirected) => {
+      response.#url = url;
+      response.#isRedirected = isRedirected;
+    };
+  }
+
+  constructor(body?: BodyInit | MessageParts | null, init?: ExtendedResponseInit) {
     const webSocket = init?.webSocket ?? null;
-    if (webSocket !== null && init?.status !== SWITCHING_PROTOCOLS) {
+    const status = Math.trunc(init?.status ?? 200);
+    if (webSocket !== null && status !== SWITCHING_PROTOCOLS) {
       throw new RangeError('Responses with a WebSocket must have status code 101.');
+    } else if (webSocket === null && !(status >= 200 && status <= 599)) {
+      throw new RangeError(
+        'Responses may only be constructed with status codes in the range 200 to 599, inclusive.',
+      );
     }
-    // Node refuses the status 101, and an empty body with a status that allows none.
-    const isEmpty = body === '' || viewBytes(body)?.length === 0;
-    super(
-      isEmpty && STATUSES_WITHOUT_BODY.has(init?.status ?? 0) ? null : body,
-      encodeInit(webSocket ? { headers: init?.headers } : init),
-    );
-    if (init && (init.encodeBody === 'manual' || encodedResponses.has(init))) {
-      encodedResponses.add(this);
-    }
-    this.webSocket = webSocket;
-    if (webSocket !== null) {
-      Object.defineProperties(this, {
-        status: { value: SWITCHING_PROTOCOLS },
-        ok: { value: false },
-      });
-    }
+    super(body instanceof MessageParts ? body : Response.#createParts(body, init, status));
+    this.#status = status;
+    this.#statusText = convertToString(init?.statusText ?? '');
+    this.#webSocket = webSocket;
+    this.#isEncodedManually =
+      init instanceof Response ? init.#isEncodedManually : init?.encodeBody === 'manual';
   }
 
-  static override json(data: unknown, init?: ResponseInit): AnyResponse {
-    return NativeResponse.json(data, encodeInit(init));
+  static #createParts(body: unknown, init: ResponseInit | undefined, status: number): MessageParts {
+    if (!STATUSES_WITHOUT_BODY.has(status)) {
+      return MessageParts.fromInit(copyHeaders(init), body);
+    } else if ((body ?? '') !== '' && viewBytes(body)?.length !== 0) {
+      throw new TypeError(
+        'Response with null body status (101, 204, 205, or 304) cannot have a body.',
+      );
+    }
+    return new MessageParts(copyHeaders(init), undefined);
   }
 
-  override clone(): AnyResponse {
-    const copy = super.clone();
-    if (encodedResponses.has(this)) {
-      encodedResponses.add(copy);
+  static json(data: unknown, init?: ResponseInit): Response {
+    const text = JSON.stringify(data) as string | undefined;
+    if (text === undefined) {
+      throw new TypeError('The value cannot be serialized as JSON.');
     }
+    const parts = Response.#createParts(Buffer.from(text), init, init?.status ?? 200);
+    parts.headers.setDefaultType('application/json');
+    return new Response(parts, init);
+  }
+
+  static redirect(url: unknown, status = 302): Response {
+    if (!REDIRECT_STATUSES.has(status)) {
+      throw new RangeError(
+        `${status} is not a redirect status code. It must be one of: 301, 302, 303, 307, or 308.`,
+      );
+    }
+    return new Response(null, { status, headers: { location: parseUrl(url) } });
+  }
+
+  static error(): Response {
+    const response = new Response();
+    response.#status = 0;
+    return response;
+  }
+
+  get status(): number {
+    return this.#status;
+  }
+
+  get statusText(): string {
+    return this.#statusText;
+  }
+
+  get ok(): boolean {
+    return this.#status >= 200 && this.#status < 300;
+  }
+
+  get type(): ResponseType {
+    return this.#status === 0 ? 'error' : 'default';
+  }
+
+  get url(): string {
+    return this.#url;
+  }
+
+  get redirected(): boolean {
+    return this.#isRedirected;
+  }
+
+  get webSocket(): WebSocket | null {
+    return this.#webSocket;
+  }
+
+  clone(): Response {
+    const copy = new Response(getParts(this).clone(), this);
+    setResponseUrl(copy, this.url, this.redirected);
     return copy;
   }
 
-  /** `clone()` and the static methods return instances of Node's class. */
-  static override [Symbol.hasInstance](value: unknown): boolean {
-    return isInstance(this === Response ? NativeResponse : this, value);
+  [inspect.custom](_depth: number, options: InspectOptions): string {
+    const { status, url, headers, bodyUsed } = this;
+    return `Response ${inspect({ status, url, headers, bodyUsed }, options)}`;
   }
 }
 
-/** Says why Node's `Request` refuses `request`. Its own error has the query, and so maybe a token. */
-export function findRequestProblem({ method, url }: BufferedRequest): string | undefined {
-  if (FORBIDDEN_METHOD.test(method)) {
-    return `the method ${method} is not supported`;
-  }
-  return URL.canParse(url) && !URL_WITH_CREDENTIALS.test(url)
-    ? undefined
-    : 'the Host header is not a valid host';
-}
-
-export function createRequest(request: BufferedRequest): Request {
-  const problem = findRequestProblem(request);
-  if (problem !== undefined) {
-    throw new RefusedError('bad_request', problem);
-  }
-  const { method, url, headers, body } = request;
-  const hasBody = method !== 'GET' && method !== 'HEAD' && body.length > 0;
-  const init = {
-    method,
-    headers: createHeadersFromEncoded(headers),
-    body: hasBody ? (body as BodyInit) : null,
-  };
-  return new Request(url, { ...init, redirect: 'manual' });
-}
-
-export async function createResponse({
-  status,
-  headers,
-  body,
-  socket,
-}: BufferedResponse): Promise<Response> {
-  const webSocket = socket && Object.assign(new SocketState(), { upgrade: socket }).webSocket;
-  const codec = body.length > 0 ? findCodec(headers) : undefined;
-  const content = STATUSES_WITHOUT_BODY.has(status)
-    ? null
-    : codec
-      ? await runGatedIo(() => codec.decode(body))
-      : body;
-  const init = { status, headers: createHeadersFromEncoded(headers), webSocket };
-  return new Response(content as BodyInit | null, init);
-}
-
-async function readBody(subject: string, message: Body, maxBytes: number): Promise<Uint8Array> {
-  const body =
-    message.body === null ? new Uint8Array() : new Uint8Array(await message.arrayBuffer());
-  checkSize(subject, body, maxBytes);
-  return body;
-}
-
-export async function bufferRequest(request: AnyRequest): Promise<BufferedRequest> {
-  const { method, url } = request;
-  const headers = listEncodedHeaders(request.headers);
-  return { method, url, headers, body: await readBody('the request', request, MAX_PAYLOAD_BYTES) };
-}
-
-/**
- * `describeUpgrade` gets the end of a pair that stays in the worker. If `isLastTask` returns true,
- * the body is compressed within the current task.
- */
-export async function bufferResponse(
-  response: unknown,
-  describeUpgrade: (state: SocketState) => BufferedResponse['socket'],
-  isLastTask = () => false,
-): Promise<BufferedResponse> {
-  if (!(response instanceof NativeResponse)) {
-    throw new TypeError(`fetch() must return a Response, but returned ${typeof response}`);
-  }
-  const { status, webSocket } = response as Partial<Response> & AnyResponse;
-  const headers = listEncodedHeaders(response.headers);
-  const content = await readBody('the response', response, MAX_RESPONSE_BYTES);
-  const codec = response.body && !encodedResponses.has(response) ? findCodec(headers) : undefined;
-  const body = !codec
-    ? content
-    : isLastTask()
-      ? codec.encodeSync(content)
-      : await codec.encode(content);
-  if (!webSocket) {
-    return { status, headers, body };
-  }
-  const { upgrade, peer } = getSocketState(webSocket);
-  if (upgrade !== undefined) {
-    return { status, headers, body, socket: upgrade };
-  }
-  if (!peer?.isAccepted) {
-    throw new TypeError('accept the other end of the WebSocketPair before returning the response');
-  }
-  return { status, headers, body, socket: describeUpgrade(peer) };
+for (const [name, { prototype }] of Object.entries({ Request, Response })) {
+  Object.defineProperty(prototype, Symbol.toStringTag, { value: name, configurable: true });
 }

@@ -1,5 +1,5 @@
 /** The redirects of `fetch` and of a stub's `fetch`, by the rules of the Fetch standard. */
-import type { AnyResponse } from './http.js';
+import { setResponseUrl, type Response } from './http.js';
 
 const MAX_REDIRECT_COUNT = 20;
 const REDIRECT_STATUSES = new Set([301, 302, 303, 307, 308]);
@@ -12,6 +12,8 @@ interface OutboundRequest {
   url: string;
   headers: [string, string][];
   body: unknown;
+  /** Takes the place of `body`. */
+  stream?: unknown;
 }
 
 function createNextRequest<Outbound extends OutboundRequest>(
@@ -26,7 +28,7 @@ function createNextRequest<Outbound extends OutboundRequest>(
   const { method } = request;
   const becomesGet =
     status === 303 ? method !== 'GET' && method !== 'HEAD' : status < 303 && method === 'POST';
-  if (!becomesGet && request.body instanceof ReadableStream) {
+  if (!becomesGet && request.stream !== undefined) {
     throw new TypeError(`A redirect with status ${status} cannot resend a body that is a stream.`);
   }
   const isCrossOrigin = url.origin !== new URL(request.url).origin;
@@ -35,24 +37,22 @@ function createNextRequest<Outbound extends OutboundRequest>(
       !(becomesGet && BODY_HEADER.test(name)) && !(isCrossOrigin && CREDENTIAL_HEADER.test(name)),
   );
   const next = { ...request, url: url.href, headers };
-  return becomesGet ? { ...next, method: 'GET', body: new Uint8Array() } : next;
+  return becomesGet ? { ...next, method: 'GET', body: new Uint8Array(), stream: undefined } : next;
 }
 
 /** Returns the last response, with `url` and `redirected`. `response` answers `request`. */
 export async function followRedirects<Outbound extends OutboundRequest>(
   mode: RequestRedirect,
   request: Outbound,
-  response: AnyResponse,
-  sendRequest: (request: Outbound) => Promise<AnyResponse>,
-): Promise<AnyResponse> {
+  response: Response,
+  sendRequest: (request: Outbound) => Promise<Response>,
+): Promise<Response> {
   for (let redirectCount = 0; ; redirectCount++) {
     const isRedirect = mode !== 'manual' && REDIRECT_STATUSES.has(response.status);
     const location = isRedirect ? response.headers.get('location') : null;
     if (location === null) {
-      return Object.defineProperties(response, {
-        url: { value: request.url.split('#')[0] },
-        redirected: { value: redirectCount > 0 },
-      });
+      setResponseUrl(response, request.url.replace(/#.*/, ''), redirectCount > 0);
+      return response;
     }
     await response.body?.cancel();
     if (mode === 'error' || redirectCount === MAX_REDIRECT_COUNT) {

@@ -1,4 +1,6 @@
 /** Streams whose callbacks pass the input gate, although Node.js calls them after its own I/O. */
+import { setStreamLength } from '../bodies/byte-streams.js';
+import { viewBytes } from '../conversions.js';
 import { getCurrentContext } from '../input-gate.js';
 import type { Context } from '../section.js';
 import { runWhenAdmitted } from './promise.js';
@@ -36,7 +38,55 @@ function gateStreamClass<StreamClass extends new () => object>(native: StreamCla
   });
 }
 
+function copyChunk(chunk: unknown): Uint8Array {
+  const bytes = typeof chunk === 'string' ? Buffer.from(chunk) : viewBytes(chunk);
+  if (bytes === undefined) {
+    throw new TypeError(
+      'This TransformStream is being used as a byte stream, but received no bytes.',
+    );
+  }
+  return new Uint8Array(bytes);
+}
+
+const expectedLength = Symbol('expectedLength');
+
+/** Cloudflare's stream that passes on a copy of each chunk of bytes or text. */
+class IdentityTransformStream extends TransformStream<unknown, Uint8Array> {
+  constructor(options?: { [expectedLength]?: number }) {
+    const length = options?.[expectedLength];
+    let byteCount = 0;
+    super({
+      transform(chunk, controller) {
+        const bytes = copyChunk(chunk);
+        byteCount += bytes.length;
+        if (byteCount > (length ?? Infinity)) {
+          throw new TypeError('Attempt to write too many bytes through a FixedLengthStream.');
+        }
+        controller.enqueue(bytes);
+      },
+      flush() {
+        if (byteCount < (length ?? 0)) {
+          throw new TypeError('FixedLengthStream did not see all expected bytes before close().');
+        }
+      },
+    });
+    setStreamLength(this.readable, length);
+  }
+}
+
+/** Gives a streamed body its `Content-Length`. */
+class FixedLengthStream extends IdentityTransformStream {
+  constructor(length: number | bigint) {
+    if (!Number.isSafeInteger(Number(length)) || length < 0) {
+      throw new TypeError(`FixedLengthStream needs a length from 0 to 2^53 - 1, got ${length}`);
+    }
+    super({ [expectedLength]: Number(length) });
+  }
+}
+
 export const streamClasses = {
+  IdentityTransformStream,
+  FixedLengthStream,
   ReadableStream: gateStreamClass(ReadableStream),
   WritableStream: gateStreamClass(WritableStream),
   TransformStream: gateStreamClass(TransformStream),

@@ -73,6 +73,18 @@ public interface ObjectContext {
    */
   UUID startTask(String name, byte[] payload);
 
+  /** Returns the body of the request, also one of over 4 MiB. Call it in {@code onRequest}. */
+  RequestBody getRequestBody();
+
+  /**
+   * Returns the body of the response that the running handler returns, whose own body must be
+   * empty. It refuses a request with an {@code Idempotency-Key}, whose answer has to be stored.
+   */
+  ResponseStream streamResponse();
+
+  /** Like {@link #streamResponse()}, for a body that must have exactly {@code length} bytes. */
+  ResponseStream streamResponse(long length);
+
   History getHistory();
 
   /**

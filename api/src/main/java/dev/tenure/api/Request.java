@@ -19,6 +19,27 @@ import java.util.Optional;
 public record Request(
     String method, String path, String query, Map<String, String> headers, byte[] body) {
 
+  private static final byte[] STREAMED_BODY = new byte[0];
+
+  /** Creates a request whose body only {@link ObjectContext#getRequestBody} provides. */
+  public static Request withStreamedBody(
+      String method, String path, String query, Map<String, String> headers) {
+    return new Request(method, path, query, headers, STREAMED_BODY);
+  }
+
+  /**
+   * Returns the body. For one of over 4 MiB it throws a {@link RefusedException} with status 413;
+   * {@link ObjectContext#getRequestBody} reads any.
+   */
+  @Override
+  @SuppressWarnings("ReferenceEquality")
+  public byte[] body() {
+    if (body == STREAMED_BODY) {
+      throw new RefusedException(413, "too_large", "the body is over the limit of 4194304 bytes");
+    }
+    return body;
+  }
+
   /** Creates a request without headers from a target such as {@code /shapes?limit=10}. */
   public static Request of(String method, String target, byte[] body) {
     String[] parts = target.split("[?]", 2);

@@ -130,7 +130,7 @@ public final class Node implements AdminBackend {
             new ScriptApplication(
                 path,
                 config.getApplicationEnvironment(),
-                config.createWorkerConfig(),
+                config.createWorkerConfig(memory),
                 adapters.loops().shards(),
                 adapters.metrics());
         script.load();

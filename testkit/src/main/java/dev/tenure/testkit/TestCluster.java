@@ -2,6 +2,7 @@ package dev.tenure.testkit;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Principal;
+import dev.tenure.core.CoreNode;
 import dev.tenure.core.object.actor.Application;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.session.endpoint.Invocation;
@@ -87,6 +88,13 @@ final class TestCluster {
   /** Runs long enough for a closed socket's node and owner to learn of it. */
   void deliverSocketClose() {
     fleet.runFor(REATTACHMENT_TIME);
+  }
+
+  /** Returns whether the process that now takes the requests is still running. */
+  BooleanSupplier watchGateway() {
+    SimulatedNode gateway = fleet.getNodes().getFirst();
+    CoreNode core = gateway.getCore();
+    return () -> gateway.isRunning() && core.equals(gateway.getCore());
   }
 
   Answer submitRequest(ObjectId objectId, Invocation.Http request) {

@@ -8,9 +8,12 @@ import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.api.RefusedException;
 import dev.tenure.api.Request;
+import dev.tenure.core.memory.MemoryBudget;
+import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.object.turn.AccessErrors;
 import dev.tenure.core.object.turn.HostEnvironment;
+import dev.tenure.core.session.endpoint.BodyStream;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.session.endpoint.RequestTokens;
@@ -52,15 +55,27 @@ public final class TestObject {
     return sendRequest(Request.of(method, target, Codec.STRING.encode(body)));
   }
 
+  /** Returns the response once it is complete, also if it is streamed. */
   public TestResponse sendRequest(Request request) {
+    return openStream(request).readToEnd();
+  }
+
+  /** Sends a GET request, and returns once the head of its response has arrived. */
+  public TestStream openStream(String target) {
+    return openStream(Request.of("GET", target, new byte[0]));
+  }
+
+  public TestStream openStream(Request request) {
     var headers = new LinkedHashMap<String, String>();
     request.headers().forEach((name, value) -> headers.put(name.toLowerCase(Locale.ROOT), value));
     return submitRequest(
         new Request(request.method(), request.path(), request.query(), headers, request.body()));
   }
 
-  private TestResponse submitRequest(Request request) {
+  private TestStream submitRequest(Request request) {
     checkLimits(request);
+    BodyStream upload =
+        request.body().length > Limits.MAX_MESSAGE_BYTES ? createUpload(request.body()) : null;
     var invocation =
         new Invocation.Http(
             authorize(request, false),
@@ -68,19 +83,29 @@ public final class TestObject {
             request.path(),
             request.query(),
             List.copyOf(request.headers().entrySet()),
-            request.body().clone(),
+            upload == null ? request.body().clone() : new byte[0],
             request.getHeader("idempotency-key").orElse(null),
             request
                 .getHeader("tenure-last-position")
                 .map(TestObject::parseLastPosition)
-                .orElse(null));
-    return switch (cluster.submitRequest(id, invocation).outcome()) {
+                .orElse(null),
+            upload,
+            true);
+    InvocationResult.Final outcome = cluster.submitRequest(id, invocation).outcome();
+    if (upload != null) {
+      upload.abortAfterResponse(outcome.findStream());
+    }
+    return switch (outcome) {
       case InvocationResult.Answered answered -> {
         throwIfRefusal(answered);
-        var headers = new LinkedHashMap<String, String>();
-        answered.headers().forEach(header -> headers.put(header.getKey(), header.getValue()));
-        byte[] body = request.method().equals("HEAD") ? new byte[0] : answered.body();
-        yield new TestResponse(answered.status(), headers, body, answered.position());
+        if (!request.method().equals("HEAD")) {
+          yield new TestStream(cluster, answered);
+        }
+        answered.discard();
+        yield new TestStream(
+            cluster,
+            new InvocationResult.Answered(
+                answered.status(), answered.headers(), new byte[0], answered.position()));
       }
       case InvocationResult.Failed failed -> throw new CallFailedException(failed.error());
       case InvocationResult.Diverged diverged ->
@@ -131,9 +156,31 @@ public final class TestObject {
     }
   }
 
+  /** The client's memory is in no node's budget. */
+  private static BodyStream createUpload(byte[] body) {
+    var upload =
+        new BodyStream(
+            new MemoryBudget(Integer.MAX_VALUE),
+            MemoryPurpose.UPLOAD,
+            body.length,
+            new BodyStream.Producer() {
+              @Override
+              public void handleCredit(int byteCount) {}
+
+              @Override
+              public void handleCancel(String reason) {}
+            });
+    upload.write(body.clone());
+    upload.end();
+    return upload;
+  }
+
   /** Applies the limits that a node's gateway checks. */
   private static void checkLimits(Request request) {
-    if (request.body().length > Limits.MAX_MESSAGE_BYTES) {
+    boolean isStreamable =
+        request.getHeader("idempotency-key").isEmpty()
+            && !List.of("GET", "HEAD").contains(request.method());
+    if (request.body().length > Limits.MAX_MESSAGE_BYTES && !isStreamable) {
       throw createException(
           ErrorCode.TOO_LARGE,
           "the body has %d bytes; the limit is %d"

@@ -266,7 +266,7 @@ public final class NodeConfig {
     return new MemoryBudget(memory.getBudgetBytes(), memory.getSocketBytes(), heapProbe);
   }
 
-  public WorkerConfig createWorkerConfig() {
+  public WorkerConfig createWorkerConfig(MemoryBudget memory) {
     long sharedBytes = ProcessMemory.readFromProcess().getWorkerBytes();
     var configured = options.workerMemory;
     return new WorkerConfig(
@@ -277,7 +277,8 @@ public final class NodeConfig {
         configured == null
             ? Math.max(ProcessMemory.MIN_WORKER_BYTES, sharedBytes / getShardCount())
             : configured.bytes(),
-        applicationEnvironment.listVariables());
+        applicationEnvironment.listVariables(),
+        memory);
   }
 
   public GatewayConfig createGatewayConfig() {

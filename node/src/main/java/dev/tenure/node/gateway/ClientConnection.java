@@ -75,6 +75,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
       return 0;
     }
 
+    /** Returns how much input a streamed body can take now. */
+    default int getStreamCredit() {
+      return 0;
+    }
+
     /** Whether a client that has ended its input still gets output (RFC 9112, section 9.6). */
     default boolean hasPendingResponse() {
       return false;
@@ -132,7 +137,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     this.channel = channel;
     channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_KERNEL_UNSENT_BYTES);
     message = new MessageBuffer(context.memory, this::execute, this::resumeInput);
-    input = new InputBuffer(context.memory, message);
+    input = new InputBuffer(context.memory, message, () -> getProtocol().getStreamCredit());
     channel.config().setRecvByteBufAllocator(input);
     ChannelHandlerContext tls = channel.pipeline().context(SslHandler.class);
     if (tls != null) {
@@ -246,6 +251,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
       nextLivenessNanos = nowNanos + LIVENESS_INTERVAL_NANOS;
       getProtocol().reportLiveness();
     }
+  }
+
+  boolean hasUndecodedInput() {
+    return !input.isEmpty();
   }
 
   boolean hasIncompleteInput() {

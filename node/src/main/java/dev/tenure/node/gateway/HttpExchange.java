@@ -4,6 +4,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.core.Readiness;
+import dev.tenure.core.session.endpoint.BodyStream;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.session.routing.OutcomeCallback;
@@ -24,8 +25,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers one complete HTTP request: a health check, a static page, a request to an object, or a
- * WebSocket upgrade. It holds the memory of the request, which may outlast the connection.
+ * Answers one HTTP request: a health check, a static page, a request to an object, or a WebSocket
+ * upgrade. It holds the memory of the request, which may outlast the connection.
  *
  * <p>Thread: the connection's I/O thread, except inside the tasks that are handed to a loop.
  */
@@ -38,6 +39,7 @@ final class HttpExchange {
   private final HttpRequest request;
   private final HeadMemory headMemory;
   private final MessageBuffer.Message body;
+  private final @Nullable BodyStream bodyStream;
   private @Nullable String allowedOrigin;
   private @Nullable RequestSpan span;
 
@@ -46,7 +48,8 @@ final class HttpExchange {
       HttpHandler handler,
       HttpRequest request,
       HeadMemory headMemory,
-      MessageBuffer.Message body) {
+      MessageBuffer.Message body,
+      @Nullable BodyStream bodyStream) {
     this.connection = connection;
     this.context = connection.context;
 
@@ -54,6 +57,7 @@ final class HttpExchange {
     this.request = request;
     this.headMemory = headMemory;
     this.body = body;
+    this.bodyStream = bodyStream;
   }
 
   void start() {
@@ -158,7 +162,8 @@ final class HttpExchange {
 
   private ScriptRequest createScriptRequest(String path, String query) {
     return ScriptMessages.createRequest(
-        context.identifyClient(connection.channel, request), request, path, query, body.bytes());
+            context.identifyClient(connection.channel, request), request, path, query, body.bytes())
+        .withStreams(bodyStream);
   }
 
   private void sendScriptResponse(
@@ -176,6 +181,7 @@ final class HttpExchange {
     } catch (RequestRejectedException e) {
       sendProblem(e.getError());
     } catch (RuntimeException e) {
+      response.discard();
       sendProblem(
           HostError.of(ErrorCode.HANDLER_FAILED, "the response is invalid: " + e.getMessage())
               .withOutcome(Outcome.UNKNOWN));
@@ -294,7 +300,7 @@ final class HttpExchange {
         traceRequest(
             objectRequest.objectId(),
             context.script == null
-                ? objectRequest.createInvocation(principal, body.bytes())
+                ? objectRequest.createInvocation(principal, body.bytes()).withStreams(bodyStream)
                 : createScriptRequest(objectRequest.path(), objectRequest.query())
                     .createInvocation(
                         principal, objectRequest.idempotencyKey(), objectRequest.lastPosition()));
@@ -340,6 +346,7 @@ final class HttpExchange {
     try {
       sendReply(HttpReply.createFromOutcome(outcome, ownerName));
     } catch (RuntimeException e) {
+      outcome.discard();
       headMemory.release();
       connection.closeAfterException(e);
     }

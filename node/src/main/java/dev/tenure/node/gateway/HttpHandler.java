@@ -1,5 +1,7 @@
 package dev.tenure.node.gateway;
 
+import dev.tenure.core.session.endpoint.BodyStream;
+import dev.tenure.node.script.ScriptApplication;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.Limits;
@@ -25,13 +27,15 @@ import io.netty.util.ByteProcessor;
 import io.netty.util.ReferenceCountUtil;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the HTTP/1.1 requests of one connection, and writes their responses.
  *
  * <p>Invariant: one request is in progress at a time, from its first line until its response has
- * been written. Pipelined input is not decoded meanwhile, and stops the connection from reading.
+ * been written. Pipelined input is not decoded meanwhile, and stops the connection from reading. A
+ * streamed body is read while its request is answered.
  *
  * <p>Thread: the connection's I/O thread.
  */
@@ -41,11 +45,24 @@ final class HttpHandler implements ClientConnection.Protocol {
   /** How long input is discarded after an error, so that a reset does not destroy the response. */
   private static final long LINGER_MILLIS = 5_000;
 
+  /** A chunked body that is complete within this time reaches a script in one message. */
+  private static final long STREAM_DELAY_MILLIS = 10;
+
+  /**
+   * A client that has left cannot be told from one that has only ended its input, so a silent
+   * stream ends after this time. It does so in a shutdown too.
+   */
+  private static final long SILENT_STREAM_MILLIS = 1_000;
+
+  private static final MessageBuffer.Message NO_BODY = new MessageBuffer.Message(new byte[0], null);
+
   private enum State {
     IDLE,
     READING_HEAD,
     READING_BODY,
     RESPONDING,
+    /** The response is complete, and the rest of the request's streamed body is dropped. */
+    SKIPPING_BODY,
     DISCARDING
   }
 
@@ -56,8 +73,18 @@ final class HttpHandler implements ClientConnection.Protocol {
   private @Nullable HttpRequest request;
 
   /** The declared length of the body, or -1 if it is chunked. */
-  private int contentLength;
+  private long contentLength;
 
+  /** Each is set until the response is complete, and {@code upload} also while it is skipped. */
+  private @Nullable RequestBodyReader upload;
+
+  private @Nullable ResponseBodyWriter download;
+
+  /** Whether the connection's input is unusable from within a streamed body on. */
+  private boolean hasUploadFailed;
+
+  private boolean isShuttingDown;
+  private long silentStreamMillis;
   private boolean isContinueExpected;
   private boolean isKeepAlive = true;
   private boolean hasServedRequest;
@@ -75,18 +102,41 @@ final class HttpHandler implements ClientConnection.Protocol {
   @Override
   public void readInput(ByteBuf input) {
     try {
-      while (state != State.RESPONDING && state != State.DISCARDING && readParts(input)) {}
+      while (continueInput(input)) {}
     } catch (RequestRejectedException e) {
       fail(e.getError());
     }
-    if (state == State.DISCARDING) {
+    if (state == State.DISCARDING || hasUploadFailed) {
       input.skipBytes(input.readableBytes());
     }
   }
 
+  /** Returns whether it may be able to consume more. */
+  private boolean continueInput(ByteBuf input) throws RequestRejectedException {
+    if (upload == null) {
+      return state != State.RESPONDING && state != State.DISCARDING && readParts(input);
+    }
+    upload.readInput(input);
+    if (state != State.SKIPPING_BODY || !upload.isComplete()) {
+      return false;
+    }
+    upload = null;
+    awaitNextRequest();
+    return state == State.IDLE;
+  }
+
   @Override
   public boolean isBlocked() {
-    return state == State.RESPONDING;
+    return state == State.RESPONDING && !hasUploadFailed && !needsBodyInput();
+  }
+
+  private boolean needsBodyInput() {
+    return upload != null && upload.needsInput();
+  }
+
+  @Override
+  public int getStreamCredit() {
+    return upload == null ? 0 : upload.getExpectedBytes();
   }
 
   @Override
@@ -96,7 +146,11 @@ final class HttpHandler implements ClientConnection.Protocol {
 
   @Override
   public boolean hasPendingResponse() {
-    return state == State.RESPONDING || connection.getUnwrittenBytes() > 0;
+    if (upload != null && upload.needsInput() && upload.getStream().isWritable()) {
+      return connection.hasUndecodedInput();
+    }
+    return (state == State.RESPONDING && silentStreamMillis <= SILENT_STREAM_MILLIS)
+        || connection.getUnwrittenBytes() > 0;
   }
 
   /** Returns false if it needs more input, or waits for credit. */
@@ -105,6 +159,10 @@ final class HttpHandler implements ClientConnection.Protocol {
       // Empty lines after a request do not start the next one (RFC 9112, section 2.2).
       int firstIndex = input.forEachByte(ByteProcessor.FIND_NON_CRLF);
       input.readerIndex(firstIndex < 0 ? input.writerIndex() : firstIndex);
+    }
+    if (state == State.READING_BODY && contentLength > Limits.MAX_MESSAGE_BYTES) {
+      startUpload();
+      return true;
     }
     if ((state == State.READING_BODY && !tryMakeRoom(input)) || !input.isReadable()) {
       return false;
@@ -133,22 +191,71 @@ final class HttpHandler implements ClientConnection.Protocol {
     return input.readerIndex() > startIndex || !parts.isEmpty();
   }
 
+  /** The body of a request with an idempotency key is compared with that of a repeat. */
+  private boolean acceptsBodyStream() {
+    HttpRequest head = Objects.requireNonNull(request);
+    ScriptApplication script = connection.context.script;
+    if (head.method().equals(HttpMethod.GET)
+        || head.method().equals(HttpMethod.HEAD)
+        || WebSocketUpgrade.isRequested(head)
+        || (script != null && !script.hasStreams())) {
+      return false;
+    }
+    try {
+      return RequestTarget.parse(head.uri()).isObjectPath()
+          ? !head.headers().contains(ObjectRequest.IDEMPOTENCY_KEY)
+          : script != null && script.hasEntry();
+    } catch (RequestRejectedException _) {
+      return false;
+    }
+  }
+
+  /** Starts the exchange with a stream, which begins with what has been read so far. */
+  private void startUpload() {
+    long length = contentLength < 0 ? BodyStream.UNKNOWN_LENGTH : contentLength;
+    upload =
+        new RequestBodyReader(
+            connection, Objects.requireNonNull(decoder), length, this::sendContinue);
+    MessageBuffer.Message start = connection.message.takeMessage();
+    upload.getStream().write(start.bytes());
+    start.release();
+    startExchange(NO_BODY, upload.getStream());
+  }
+
+  private void scheduleUpload(RequestDecoder current) {
+    Runnable start =
+        () -> {
+          if (current.equals(decoder) && acceptsBodyStream()) {
+            startUpload();
+            connection.resumeInput();
+          }
+        };
+    var _ =
+        connection.channel.eventLoop().schedule(start, STREAM_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
   /** A client that expects 100 Continue sends its body only when there is room for it. */
   private boolean tryMakeRoom(ByteBuf input) {
     MessageBuffer body = connection.message;
     boolean hasRoom =
         contentLength >= 0
-            ? body.tryEnsureCapacity(contentLength, contentLength)
+            ? body.tryEnsureCapacity((int) contentLength, (int) contentLength)
             : body.tryEnsureCapacity(
                 Math.min(Limits.MAX_MESSAGE_BYTES, body.getSize() + input.readableBytes()),
                 Limits.MAX_MESSAGE_BYTES);
-    if (hasRoom && isContinueExpected) {
+    if (hasRoom) {
+      sendContinue();
+    }
+    return hasRoom;
+  }
+
+  private void sendContinue() {
+    if (isContinueExpected) {
       isContinueExpected = false;
       var _ =
           connection.channel.writeAndFlush(
               new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
-    return hasRoom;
   }
 
   private void beginRequest(HttpRequest head) throws RequestRejectedException {
@@ -162,28 +269,48 @@ final class HttpHandler implements ClientConnection.Protocol {
     }
     checkTransferCoding(head);
     long declaredBytes = HttpUtil.getContentLength(head, 0L);
-    checkBodySize(declaredBytes);
-    contentLength = HttpUtil.isTransferEncodingChunked(head) ? -1 : (int) declaredBytes;
+    if (declaredBytes > Limits.MAX_MESSAGE_BYTES && !acceptsBodyStream()) {
+      checkBodySize(declaredBytes);
+    }
+    contentLength = HttpUtil.isTransferEncodingChunked(head) ? -1 : declaredBytes;
     isContinueExpected = HttpUtil.is100ContinueExpected(head);
+    if (contentLength < 0 && connection.context.script != null) {
+      scheduleUpload(Objects.requireNonNull(decoder));
+    }
   }
 
   private void appendContent(HttpContent content) throws RequestRejectedException {
     MessageBuffer body = connection.message;
     int length = content.content().readableBytes();
+    if (upload == null
+        && body.getSize() + length > Limits.MAX_MESSAGE_BYTES
+        && acceptsBodyStream()) {
+      startUpload();
+    }
+    if (upload != null) {
+      upload.appendContent(content);
+      return;
+    }
     checkBodySize((long) body.getSize() + length);
     body.appendBytes(content.content(), length);
     if (content instanceof LastHttpContent) {
-      var exchange =
-          new HttpExchange(
-              connection,
-              this,
-              Objects.requireNonNull(request),
-              Objects.requireNonNull(headMemory),
-              body.takeMessage());
-      headMemory = null;
-      endInput(State.RESPONDING);
-      exchange.start();
+      isContinueExpected = false;
+      startExchange(body.takeMessage(), null);
     }
+  }
+
+  private void startExchange(MessageBuffer.Message body, @Nullable BodyStream bodyStream) {
+    var exchange =
+        new HttpExchange(
+            connection,
+            this,
+            Objects.requireNonNull(request),
+            Objects.requireNonNull(headMemory),
+            body,
+            bodyStream);
+    headMemory = null;
+    endInput(State.RESPONDING);
+    exchange.start();
   }
 
   private void endInput(State nextState) {
@@ -207,12 +334,14 @@ final class HttpHandler implements ClientConnection.Protocol {
     }
   }
 
-  private static void checkBodySize(long byteCount) throws RequestRejectedException {
+  private void checkBodySize(long byteCount) throws RequestRejectedException {
     if (byteCount > Limits.MAX_MESSAGE_BYTES) {
+      boolean hasKey = request != null && request.headers().contains(ObjectRequest.IDEMPOTENCY_KEY);
       throw new RequestRejectedException(
           ErrorCode.TOO_LARGE,
-          "the body has at least %d bytes; the limit is %d"
-              .formatted(byteCount, Limits.MAX_MESSAGE_BYTES));
+          "the body has at least %d bytes; the limit is %d%s"
+              .formatted(
+                  byteCount, Limits.MAX_MESSAGE_BYTES, hasKey ? " with an Idempotency-Key" : ""));
     }
   }
 
@@ -220,17 +349,61 @@ final class HttpHandler implements ClientConnection.Protocol {
     boolean isHead = request != null && request.method().equals(HttpMethod.HEAD);
     reply.setContentLength(isHead);
     HttpHeaders headers = reply.headers();
+    BodyStream stream = reply.bodyStream();
+    if (stream != null && (isHead || !allowsBody(reply.status()))) {
+      stream.abort("the response has no body");
+      stream = null;
+    }
+    if (stream == null) {
+      abandonUpload();
+    } else {
+      // The response may need the body.
+      sendContinue();
+      frameStream(headers);
+    }
     if (!isKeepAlive) {
       headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
     } else if (request != null && !request.protocolVersion().isKeepAliveDefault()) {
       headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
     }
-    HttpReply sent = isHead ? new HttpReply(reply.status(), headers, new byte[0]) : reply;
     request = null;
+    if (stream != null) {
+      download = new ResponseBodyWriter(connection, stream, this::finishResponse);
+      download.start(new DefaultHttpResponse(HttpVersion.HTTP_1_1, reply.status(), headers));
+      return;
+    }
+    HttpReply sent = isHead ? new HttpReply(reply.status(), headers, new byte[0], null) : reply;
     // The extra byte stands for the head, so that an empty response is timed as well.
     connection.addUnwrittenBytes(sent.body().length + 1);
     connection.context.countResponse(sent.body(), 1);
     writePiece(sent, 0);
+  }
+
+  private static boolean allowsBody(HttpResponseStatus status) {
+    return !status.equals(HttpResponseStatus.NO_CONTENT)
+        && !status.equals(HttpResponseStatus.RESET_CONTENT)
+        && !status.equals(HttpResponseStatus.NOT_MODIFIED);
+  }
+
+  /** HTTP/1.0 has no chunks, so its body of unknown length ends with the connection. */
+  private void frameStream(HttpHeaders headers) {
+    if (headers.contains(HttpHeaderNames.CONTENT_LENGTH)) {
+      return;
+    }
+    if (request != null && request.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
+      isKeepAlive = false;
+    } else {
+      headers.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+    }
+  }
+
+  /** Precedes a complete response. The connection is kept only if the body may end soon. */
+  private void abandonUpload() {
+    if (upload != null) {
+      upload.getStream().abort(BodyStream.REQUEST_ENDED);
+      isKeepAlive &= upload.isComplete() || (contentLength < 0 && !isContinueExpected);
+    }
+    isContinueExpected = false;
   }
 
   /** Writes one piece at a time, so that a large body is not copied whole into socket buffers. */
@@ -284,20 +457,41 @@ final class HttpHandler implements ClientConnection.Protocol {
     if (state == State.DISCARDING) {
       return;
     }
+    download = null;
+    silentStreamMillis = 0;
+    discardingMillis = 0;
+    abandonUpload();
+    if (hasUploadFailed) {
+      state = State.DISCARDING;
+    } else if (upload != null && !upload.isComplete()) {
+      state = State.SKIPPING_BODY;
+    } else {
+      upload = null;
+      awaitNextRequest();
+    }
+    connection.resumeInput();
+  }
+
+  private void awaitNextRequest() {
+    hasServedRequest = true;
+    state = isKeepAlive ? State.IDLE : State.DISCARDING;
     if (!isKeepAlive) {
       connection.close();
-      return;
     }
-    state = State.IDLE;
-    hasServedRequest = true;
-    connection.resumeInput();
   }
 
   /** Refuses the request that is being read. The connection is not usable afterwards. */
   @Override
   public void fail(HostError error) {
     isKeepAlive = false;
-    if (state != State.RESPONDING && state != State.DISCARDING) {
+    if (upload != null) {
+      // The object has the request, so its response stands.
+      upload.getStream().fail(error.message());
+      upload = null;
+      hasUploadFailed = true;
+      state = state == State.SKIPPING_BODY ? State.DISCARDING : state;
+      connection.resumeInput();
+    } else if (state != State.RESPONDING && state != State.DISCARDING) {
       endInput(State.DISCARDING);
       connection.context.errorTotal.increment();
       HttpReply reply = HttpReply.createProblem(error);
@@ -312,8 +506,17 @@ final class HttpHandler implements ClientConnection.Protocol {
   @Override
   public void checkTimeouts(long elapsedMillis, long idleMillis) {
     long readTimeoutMillis = connection.context.config.requestReadTimeout().toMillis();
-    if (state == State.DISCARDING) {
+    if (state == State.DISCARDING || state == State.SKIPPING_BODY) {
       discardingMillis += elapsedMillis;
+    }
+    if (upload != null && upload.checkTimeouts(elapsedMillis) > readTimeoutMillis) {
+      fail(ClientConnection.createTimeoutError("more of the body", readTimeoutMillis));
+    }
+    if (download != null) {
+      silentStreamMillis = download.addIdleTime(elapsedMillis);
+      if (isShuttingDown && silentStreamMillis > SILENT_STREAM_MILLIS) {
+        connection.close();
+      }
     }
     long idleTimeoutMillis = hasServedRequest ? IDLE_TIMEOUT_MILLIS : readTimeoutMillis;
     if (discardingMillis > LINGER_MILLIS
@@ -325,6 +528,7 @@ final class HttpHandler implements ClientConnection.Protocol {
   @Override
   public void shutDown() {
     isKeepAlive = false;
+    isShuttingDown = true;
     if (state != State.READING_BODY && state != State.RESPONDING) {
       connection.close();
     }
@@ -336,6 +540,13 @@ final class HttpHandler implements ClientConnection.Protocol {
 
   @Override
   public void handleClosed(ByteBuf input) {
+    if (upload != null) {
+      upload.getStream().abort("the client has disconnected");
+      upload = null;
+    }
+    if (download != null) {
+      download.cancel();
+    }
     endInput(State.DISCARDING);
   }
 }

@@ -1,6 +1,7 @@
 package dev.tenure.node.gateway;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.session.endpoint.BodyStream;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.node.app.StaticPage;
 import dev.tenure.wire.ErrorCode;
@@ -24,8 +25,13 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/** An HTTP response whose headers may still be added to. */
-record HttpReply(HttpResponseStatus status, HttpHeaders headers, byte[] body) {
+/**
+ * An HTTP response whose headers may still be added to.
+ *
+ * @param bodyStream takes the place of {@code body}
+ */
+record HttpReply(
+    HttpResponseStatus status, HttpHeaders headers, byte[] body, @Nullable BodyStream bodyStream) {
   private static final AsciiString POSITION = AsciiString.cached("Tenure-Position");
   private static final AsciiString OWNER = AsciiString.cached("Tenure-Owner");
   private static final AsciiString CONTENT_TYPE_OPTIONS =
@@ -51,7 +57,11 @@ record HttpReply(HttpResponseStatus status, HttpHeaders headers, byte[] body) {
     headers.add(HttpHeaderNames.DATE, Date.from(Instant.now()));
     // A cache would serve stale state, and would serve it without the access rule.
     headers.add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
-    return new HttpReply(status, headers, body);
+    return new HttpReply(status, headers, body, null);
+  }
+
+  HttpReply withStream(@Nullable BodyStream stream) {
+    return stream == null ? this : new HttpReply(status, headers, body, stream);
   }
 
   static HttpReply create(HttpResponseStatus status, String contentType, byte[] body) {
@@ -83,6 +93,7 @@ record HttpReply(HttpResponseStatus status, HttpHeaders headers, byte[] body) {
         switch (outcome) {
           case InvocationResult.Answered answered ->
               createAnswer(answered.status(), answered.headers(), answered.body())
+                  .withStream(answered.bodyStream())
                   .addPosition(answered.position());
           case InvocationResult.Failed failed ->
               createProblem(failed.error()).addPosition(failed.position());
@@ -132,8 +143,9 @@ record HttpReply(HttpResponseStatus status, HttpHeaders headers, byte[] body) {
       return;
     }
     headers.remove(HttpHeaderNames.CONTENT_LENGTH);
-    if (!isNotModified) {
-      headers.setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+    long length = bodyStream == null ? body.length : bodyStream.getLength();
+    if (!isNotModified && length != BodyStream.UNKNOWN_LENGTH) {
+      headers.set(HttpHeaderNames.CONTENT_LENGTH, length);
     }
   }
 

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,12 +26,15 @@ final class InputBuffer extends DefaultMaxMessagesRecvByteBufAllocator {
   private final MemoryBudget budget;
   private final MessageBuffer message;
   private @Nullable ByteBuf undecoded;
+  private final IntSupplier streamCredit;
   private long chargedBytes;
 
-  InputBuffer(MemoryBudget budget, MessageBuffer message) {
+  /** {@code streamCredit} gives the bytes that a streamed body has reserved. */
+  InputBuffer(MemoryBudget budget, MessageBuffer message, IntSupplier streamCredit) {
     super(MAX_READS_PER_EVENT);
     this.budget = budget;
     this.message = message;
+    this.streamCredit = streamCredit;
   }
 
   @Override
@@ -41,7 +45,7 @@ final class InputBuffer extends DefaultMaxMessagesRecvByteBufAllocator {
       public int guess() {
         boolean isBurst = totalBytesRead() > 0 && !budget.isHalfFull(MemoryPurpose.UPLOAD);
         return Math.clamp(
-            message.getMissingBytes(),
+            message.getMissingBytes() + streamCredit.getAsInt(),
             isBurst ? BURST_READ_BYTES : MessageBuffer.UNRESERVED_BYTES,
             MAX_READ_BYTES);
       }

@@ -40,7 +40,7 @@ record ObjectRequest(
   /** The node sets it, in place of any that the client has sent. */
   static final AsciiString CLIENT_ADDRESS = AsciiString.cached("tenure-client-address");
 
-  private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
+  static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
   private static final AsciiString LAST_POSITION = AsciiString.cached("tenure-last-position");
 
   static ObjectRequest parse(HttpRequest request, RequestTarget target, int shardCount)

@@ -32,6 +32,7 @@ final class ScriptMessages {
     HostError error = response.findError();
     return error == null
         ? HttpReply.createAnswer(response.getStatus(), response.getHeaders(), response.body())
+            .withStream(response.bodyStream())
         : HttpReply.createProblem(error);
   }
 

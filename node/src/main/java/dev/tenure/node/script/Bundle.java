@@ -76,6 +76,11 @@ public record Bundle(Code base, @Nullable Code candidate, int candidatePercent) 
         }
       }
     }
+
+    /** Whether its worker sends and receives streamed bodies. */
+    boolean hasStreams() {
+      return protocol > MIN_PROTOCOL;
+    }
   }
 
   /**

@@ -23,6 +23,7 @@ final class CodeFiles {
   private final Path directory;
   private final Map<String, byte[]> contentByName;
   private final AssetFiles assets;
+  private final boolean hasStreams;
 
   /** A version may be deployed again while its earlier workers finish, so each has a number. */
   CodeFiles(
@@ -31,6 +32,11 @@ final class CodeFiles {
     this.contentByName = new TreeMap<>(code.files());
     contentByName.put(ID_SCHEMES_NAME, JsonMapper.shared().writeValueAsBytes(idSchemes));
     this.assets = new AssetFiles(bundlePath, code, directory);
+    this.hasStreams = code.hasStreams();
+  }
+
+  boolean hasStreams() {
+    return hasStreams;
   }
 
   /**

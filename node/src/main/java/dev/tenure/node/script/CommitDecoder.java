@@ -97,7 +97,10 @@ final class CommitDecoder {
       byteCount += response.body().length;
       JsonNode failure = result.get("failure");
       return new ScriptCommit.Result(
-          response.toResponse(), new byte[0], failure == null ? null : readRefusal(failure));
+          response.toResponse(),
+          response.bodyStream(),
+          new byte[0],
+          failure == null ? null : readRefusal(failure));
     }
     byte[] reply = result.has("reply") ? readBytes(result.get("reply")) : new byte[0];
     return new ScriptCommit.Result(null, reply, null);

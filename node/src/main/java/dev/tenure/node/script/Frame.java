@@ -7,11 +7,11 @@ import java.util.Objects;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** A batch of messages from a worker, and the bytes that they refer to. */
-record Frame(JsonNode messages, byte[] content, int blobOffset) {
+/** A batch of messages from a worker, and the bytes and the streams that they refer to. */
+record Frame(JsonNode messages, byte[] content, int blobOffset, WorkerStreams streams) {
   private static final int MAX_BYTES = 96 << 20;
 
-  static Frame read(DataInputStream input) throws IOException {
+  static Frame read(DataInputStream input, WorkerStreams streams) throws IOException {
     int length = input.readInt() - Integer.BYTES;
     int textLength = input.readInt();
     if (textLength < 0 || textLength > length || length > MAX_BYTES) {
@@ -21,7 +21,8 @@ record Frame(JsonNode messages, byte[] content, int blobOffset) {
     }
     var content = new byte[length];
     input.readFully(content);
-    return new Frame(JsonMapper.shared().readTree(content, 0, textLength), content, textLength);
+    return new Frame(
+        JsonMapper.shared().readTree(content, 0, textLength), content, textLength, streams);
   }
 
   /** Copies the bytes of {@code reference}, which is an offset and a length. */

@@ -1,10 +1,12 @@
 package dev.tenure.node.script;
 
+import dev.tenure.core.session.endpoint.BodyStream;
 import dev.tenure.wire.ByteWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.GatheringByteChannel;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -18,6 +20,11 @@ final class FrameWriter {
   private final ByteArrayOutputStream text = new ByteArrayOutputStream(1024);
   private final ByteWriter blob = new ByteWriter(256);
   private final JsonGenerator json = JsonMapper.shared().createGenerator(text).writeStartArray();
+  private final WorkerStreams streams;
+
+  FrameWriter(WorkerStreams streams) {
+    this.streams = streams;
+  }
 
   /** Starts a message, which the caller ends with {@link JsonGenerator#writeEndObject}. */
   JsonGenerator startMessage(String type) {
@@ -29,8 +36,20 @@ final class FrameWriter {
   }
 
   void writeBytes(byte[] bytes) {
-    json.writeStartArray().writeNumber(blob.size()).writeNumber(bytes.length).writeEndArray();
-    blob.writeRaw(bytes);
+    writeBytes(bytes, 0, bytes.length);
+  }
+
+  void writeBytes(byte[] bytes, int offset, int length) {
+    json.writeStartArray().writeNumber(blob.size()).writeNumber(length).writeEndArray();
+    blob.writeRaw(bytes, offset, length);
+  }
+
+  /** Writes the property {@code body}, and {@code stream} if that takes its place. */
+  void writeBody(byte[] body, @Nullable BodyStream stream) {
+    writeBytesProperty("body", body);
+    if (stream != null) {
+      streams.writeProperty(json, stream);
+    }
   }
 
   void writeBytesProperty(String name, byte[] bytes) {

@@ -14,6 +14,7 @@ import dev.tenure.core.object.script.ScriptHost;
 import dev.tenure.core.object.turn.ScriptObject;
 import dev.tenure.core.port.EventRecorder;
 import dev.tenure.core.port.Scheduler;
+import dev.tenure.core.session.endpoint.BodyStream;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.session.routing.Router;
@@ -182,6 +183,11 @@ public final class ScriptApplication {
     return getDeployment().bundle().base().hasEntry();
   }
 
+  /** Returns whether the entry takes a streamed body. */
+  public boolean hasStreams() {
+    return getDeployment().bundle().base().hasStreams();
+  }
+
   /** Returns whether the {@code fetch} of {@code type} may rely on the checks of the entry. */
   public boolean isFetchStubOnly(String type) {
     return getDeployment().bundle().listVersions().stream()
@@ -195,10 +201,23 @@ public final class ScriptApplication {
 
   /** Runs the entry's {@code fetch}. The result does not fail. */
   public CompletableFuture<ScriptResponse> fetch(ScriptRequest request) {
-    return selectEntryWorker()
-        .call("fetch", request::writeTo)
-        .orTimeout(ENTRY_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
-        .thenApply(answer -> ScriptResponse.read(answer.message(), answer.frame()))
+    ShardWorker worker = selectEntryWorker();
+    BodyStream body = request.bodyStream();
+    if (body != null && !worker.hasStreams()) {
+      var error = HostError.of(ErrorCode.UNAVAILABLE, "the new bundle takes no streamed bodies");
+      return CompletableFuture.completedFuture(ScriptResponse.fromError(error));
+    }
+    CompletableFuture<ShardWorker.Answer> call = worker.call("fetch", request::writeTo);
+    Runnable startTimeout =
+        () -> {
+          var _ = call.orTimeout(ENTRY_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+        };
+    if (body == null) {
+      startTimeout.run();
+    } else {
+      body.whenFinished(startTimeout);
+    }
+    return call.thenApply(answer -> ScriptResponse.read(answer.message(), answer.frame()))
         .exceptionally(
             _ ->
                 ScriptResponse.fromError(
@@ -315,6 +334,7 @@ public final class ScriptApplication {
           getDeployment().versionsByDigest().values().stream()
               .flatMap(version -> version.listWorkers().stream())
               .toList());
+      runningVersions.forEach(version -> version.listWorkers().forEach(ShardWorker::checkStreams));
       LockSupport.parkNanos(WorkerSupervisor.TICK.toNanos());
     }
   }
@@ -350,6 +370,11 @@ public final class ScriptApplication {
     @Override
     public long getQuarantineEndMillis(ObjectId objectId) {
       return selectPool(objectId).getQuarantineEndMillis(objectId);
+    }
+
+    @Override
+    public boolean hasStreams(ObjectId objectId) {
+      return getDeployment().bundle().selectCode(objectId).hasStreams();
     }
 
     private WorkerPool selectPool(ObjectId objectId) {

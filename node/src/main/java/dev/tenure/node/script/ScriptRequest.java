@@ -2,6 +2,7 @@ package dev.tenure.node.script;
 
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
+import dev.tenure.core.session.endpoint.BodyStream;
 import dev.tenure.core.session.endpoint.Invocation;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,13 +18,17 @@ import tools.jackson.databind.JsonNode;
  * @param method an HTTP method, or {@link #RPC_METHOD}
  * @param origin the URL up to its path; it is not compared when an idempotency key is repeated
  * @param target the path and the query, or the name of a remote method
+ * @param bodyStream takes the place of {@code body}
+ * @param acceptsStream whether the response may be streamed
  */
 public record ScriptRequest(
     String method,
     String origin,
     String target,
     List<Map.Entry<String, String>> headers,
-    byte[] body) {
+    byte[] body,
+    @Nullable BodyStream bodyStream,
+    boolean acceptsStream) {
   /** It has a space, so no HTTP client can send it. */
   private static final String RPC_METHOD = "remote call";
 
@@ -32,6 +37,21 @@ public record ScriptRequest(
 
   private static final String ORIGIN_HEADER = ":origin";
   private static final Pattern HOST_PATTERN = Pattern.compile("[\\w.:\\[\\]-]+");
+
+  /** Creates a request whose body and response are complete. */
+  public ScriptRequest(
+      String method,
+      String origin,
+      String target,
+      List<Map.Entry<String, String>> headers,
+      byte[] body) {
+    this(method, origin, target, headers, body, null, false);
+  }
+
+  /** Returns this request from a caller that has streams, with {@code stream} as its body. */
+  public ScriptRequest withStreams(@Nullable BodyStream stream) {
+    return new ScriptRequest(method, origin, target, headers, body, stream, true);
+  }
 
   /** {@code host} is a client's header, which must not add to the path. */
   public static String formatOrigin(boolean isTls, @Nullable String host) {
@@ -56,7 +76,9 @@ public record ScriptRequest(
         url.substring(0, pathIndex),
         url.substring(pathIndex),
         ScriptResponse.readHeaders(request),
-        frame.copyBytes(request.required("body")));
+        frame.copyBytes(request.required("body")),
+        frame.streams().readProperty(request, false),
+        request.has("acceptsStream"));
   }
 
   static ScriptRequest fromInvocation(Invocation.Http invocation) {
@@ -66,7 +88,9 @@ public record ScriptRequest(
         String.valueOf(invocation.findHeader(ORIGIN_HEADER)),
         invocation.path(),
         headers.stream().filter(header -> !header.getKey().equals(ORIGIN_HEADER)).toList(),
-        invocation.body());
+        invocation.body(),
+        invocation.bodyStream(),
+        invocation.allowsStreamedResponse());
   }
 
   public Invocation.Http createInvocation(
@@ -81,7 +105,9 @@ public record ScriptRequest(
         extended,
         body,
         idempotencyKey,
-        lastPosition);
+        lastPosition,
+        bodyStream,
+        acceptsStream);
   }
 
   /** Writes the property {@code request}. */
@@ -98,7 +124,10 @@ public record ScriptRequest(
     if (isRpc) {
       json.writeBooleanProperty("isRpc", true);
     }
-    frame.writeBytesProperty("body", body);
+    if (acceptsStream) {
+      json.writeBooleanProperty("acceptsStream", true);
+    }
+    frame.writeBody(body, bodyStream);
     json.writeEndObject();
   }
 }

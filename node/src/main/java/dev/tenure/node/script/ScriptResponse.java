@@ -3,6 +3,7 @@ package dev.tenure.node.script;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Response;
 import dev.tenure.core.object.script.ScriptCommit;
+import dev.tenure.core.session.endpoint.BodyStream;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.Outcome;
@@ -20,8 +21,9 @@ import tools.jackson.databind.node.ObjectNode;
  * such as status 101 and repeated headers, so its head travels and is stored in one header.
  *
  * @param head has {@code status}, {@code headers} and perhaps {@code socket}, or {@code failure}
+ * @param bodyStream takes the place of {@code body}
  */
-public record ScriptResponse(ObjectNode head, byte[] body) {
+public record ScriptResponse(ObjectNode head, byte[] body, @Nullable BodyStream bodyStream) {
   /** The path of a session whose socket an object has accepted. No URL has it. */
   static final String ATTACH_PREFIX = "attach:";
 
@@ -40,10 +42,11 @@ public record ScriptResponse(ObjectNode head, byte[] body) {
   static ScriptResponse read(JsonNode message, Frame frame) {
     if (message.get("response") instanceof ObjectNode response) {
       byte[] body = frame.copyBytes(response.required("body"));
-      return new ScriptResponse(response.without("body"), body);
+      BodyStream stream = frame.streams().readProperty(response, true);
+      return new ScriptResponse(response.without(List.of("body", "stream")), body, stream);
     }
     return new ScriptResponse(
-        createHead().set("failure", message.required("failure")), new byte[0]);
+        createHead().set("failure", message.required("failure")), new byte[0], null);
   }
 
   static ScriptResponse fromError(HostError error) {
@@ -54,14 +57,14 @@ public record ScriptResponse(ObjectNode head, byte[] body) {
         .put("isUnknown", error.outcome() == Outcome.UNKNOWN)
         .put("isRetryable", error.isRetryable())
         .put("retryAfterMillis", error.retryAfterMillis());
-    return new ScriptResponse(head, new byte[0]);
+    return new ScriptResponse(head, new byte[0], null);
   }
 
   public static ScriptResponse fromAnswer(InvocationResult.Answered answer) {
     for (Map.Entry<String, String> header : answer.headers()) {
       if (header.getKey().equals(HEAD_HEADER)) {
         JsonNode head = JsonMapper.shared().readTree(Base64.getDecoder().decode(header.getValue()));
-        return new ScriptResponse((ObjectNode) head, answer.body());
+        return new ScriptResponse((ObjectNode) head, answer.body(), answer.bodyStream());
       }
     }
     // The host has answered, or a Java version of the type has stored the answer.
@@ -70,7 +73,7 @@ public record ScriptResponse(ObjectNode head, byte[] body) {
     answer
         .headers()
         .forEach(header -> headers.addArray().add(header.getKey()).add(header.getValue()));
-    return new ScriptResponse(head, answer.body());
+    return new ScriptResponse(head, answer.body(), answer.bodyStream());
   }
 
   static List<Map.Entry<String, String>> readHeaders(JsonNode message) {
@@ -87,6 +90,13 @@ public record ScriptResponse(ObjectNode head, byte[] body) {
     byte[] encoded = JsonMapper.shared().writeValueAsBytes(head);
     return new Response(
         status, Map.of(HEAD_HEADER, Base64.getEncoder().encodeToString(encoded)), body);
+  }
+
+  /** Cancels the producer of a streamed body that nobody will read. */
+  public void discard() {
+    if (bodyStream != null) {
+      bodyStream.abort("the response was not delivered");
+    }
   }
 
   public int getStatus() {
@@ -133,7 +143,7 @@ public record ScriptResponse(ObjectNode head, byte[] body) {
     }
     json.writeObjectPropertyStart("response");
     head.forEachEntry((name, value) -> json.writeName(name).writeTree(value));
-    frame.writeBytesProperty("body", body);
+    frame.writeBody(body, bodyStream);
     json.writeEndObject();
   }
 

@@ -10,6 +10,7 @@ import dev.tenure.core.object.script.ScriptHost.Loss;
 import dev.tenure.core.port.EventRecorder;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.session.LargeMessage;
+import dev.tenure.core.session.endpoint.BodyStream;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.storage.state.StateSnapshot;
@@ -59,6 +60,9 @@ final class ShardWorker implements WorkerSupervisor.Worker {
    * How long the entry's {@code waitUntil} work may delay the end of a worker, as on Cloudflare.
    */
   static final Duration ENTRY_WORK_TIMEOUT = Duration.ofSeconds(30);
+
+  /** How long the streamed bodies of a replaced version's entry may go on. */
+  private static final Duration ENTRY_STREAM_TIMEOUT = Duration.ofMinutes(5);
 
   private static final Loss REPLACED = new Loss("another version was deployed", false);
 
@@ -192,7 +196,7 @@ final class ShardWorker implements WorkerSupervisor.Worker {
   /** Ends the process for good, once its instances and calls have ended. Thread: any. */
   CompletableFuture<?> stop() {
     var stopped = new CompletableFuture<Boolean>();
-    scheduler.execute(() -> stopWhenIdle(stopped));
+    scheduler.execute(() -> stopWhenIdle(stopped, ENTRY_STREAM_TIMEOUT));
     return stopped;
   }
 
@@ -218,12 +222,17 @@ final class ShardWorker implements WorkerSupervisor.Worker {
   }
 
   /** The first delay is also for an entry's work that it has not passed to {@code waitUntil}. */
-  private void stopWhenIdle(CompletableFuture<Boolean> stopped) {
+  private void stopWhenIdle(CompletableFuture<Boolean> stopped, Duration streamTimeout) {
     scheduler.schedule(
         RETIREMENT_TIMEOUT.toNanos(),
         () -> {
-          if (!instances.isEmpty() || !calls.isEmpty()) {
-            stopWhenIdle(stopped);
+          WorkerProcess current = process;
+          boolean waitsForStreams =
+              streamTimeout.isPositive()
+                  && current != null
+                  && current.getStreams().hasOpenStreams();
+          if (!instances.isEmpty() || !calls.isEmpty() || waitsForStreams) {
+            stopWhenIdle(stopped, streamTimeout.minus(RETIREMENT_TIMEOUT));
             return;
           }
           var _ =
@@ -310,6 +319,19 @@ final class ShardWorker implements WorkerSupervisor.Worker {
         EventEncoder.encodeActivation(
             instance.generation, objectId, state, sockets, listener.getLimits()));
     return instance;
+  }
+
+  /** Thread: any. */
+  boolean hasStreams() {
+    return files.hasStreams();
+  }
+
+  /** Ends the streamed bodies that nobody reads. Thread: any. */
+  void checkStreams() {
+    WorkerProcess current = process;
+    if (current != null) {
+      current.getStreams().checkStalls(TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+    }
   }
 
   private static long estimateBytes(long storageBytes, int entryCount) {
@@ -421,8 +443,16 @@ final class ShardWorker implements WorkerSupervisor.Worker {
   /** Thread: the process's reader. */
   private void decodeFrame(Frame frame) {
     var tasks = new ArrayList<Runnable>(frame.messages().size());
-    frame.messages().forEach(message -> tasks.add(decodeMessage(message, frame)));
-    scheduler.execute(() -> tasks.forEach(Runnable::run));
+    for (JsonNode message : frame.messages()) {
+      if (message.required("t").stringValue().equals("stream")) {
+        frame.streams().handleMessage(message, frame);
+      } else {
+        tasks.add(decodeMessage(message, frame));
+      }
+    }
+    if (!tasks.isEmpty()) {
+      scheduler.execute(() -> tasks.forEach(Runnable::run));
+    }
   }
 
   /** Returns what the shard does for {@code message}. Thread: the process's reader. */
@@ -473,8 +503,9 @@ final class ShardWorker implements WorkerSupervisor.Worker {
             events.recordEvent("entry_failed");
           }
           CompletableFuture<Answer> call = calls.remove(id);
-          if (call != null) {
-            call.complete(new Answer(message, frame));
+          boolean isAwaited = call != null && call.complete(new Answer(message, frame));
+          if (!isAwaited && message.has("response")) {
+            ScriptResponse.read(message, frame).discard();
           }
         };
       }
@@ -531,8 +562,16 @@ final class ShardWorker implements WorkerSupervisor.Worker {
     Consumer<ScriptResponse> answer =
         response -> {
           unansweredInvocationCount.decrementAndGet();
+          BodyStream requestBody = request.bodyStream();
+          BodyStream responseBody = response.bodyStream();
+          // After a complete response the worker does this, unless it sends the call again.
+          if (requestBody != null && responseBody != null) {
+            requestBody.abortAfterResponse(responseBody);
+          }
           if (exitCount == processNumber) {
             send("invoked", "id", id, response::writeTo);
+          } else {
+            response.discard();
           }
         };
     ObjectId objectId;
@@ -589,6 +628,13 @@ final class ShardWorker implements WorkerSupervisor.Worker {
 
     @Override
     public void sendEvent(long eventId, ScriptEvent event) {
+      if (event instanceof ScriptEvent.Http(var request)
+          && request.bodyStream() != null
+          && !hasStreams()) {
+        // Such a bundle was deployed while the request waited, and would see an empty body.
+        scheduler.defer(() -> end(new Loss("its bundle takes no streamed bodies", true)));
+        return;
+      }
       if (!instances.containsKey(generation)) {
         return;
       }

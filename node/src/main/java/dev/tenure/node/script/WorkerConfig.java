@@ -1,5 +1,6 @@
 package dev.tenure.node.script;
 
+import dev.tenure.core.memory.MemoryBudget;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.Map;
  * @param maxMemoryBytes the resident memory of one worker, less what the others hold
  * @param assuredMemoryBytes what a worker may use whatever the others hold
  * @param variables the application's settings and secrets
+ * @param memory the node's budget, for streamed bodies
  */
 public record WorkerConfig(
     Path directory,
@@ -19,9 +21,10 @@ public record WorkerConfig(
     Duration quarantineDuration,
     long maxMemoryBytes,
     long assuredMemoryBytes,
-    Map<String, String> variables) {
+    Map<String, String> variables,
+    MemoryBudget memory) {
   WorkerConfig withDirectory(Path other) {
     return new WorkerConfig(
-        other, timeout, quarantineDuration, maxMemoryBytes, assuredMemoryBytes, variables);
+        other, timeout, quarantineDuration, maxMemoryBytes, assuredMemoryBytes, variables, memory);
   }
 }

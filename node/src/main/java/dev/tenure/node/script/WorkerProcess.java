@@ -63,6 +63,7 @@ final class WorkerProcess {
   private final String name;
   private final BlockingQueue<List<Output>> batches = new LinkedBlockingQueue<>();
   private final CompletableFuture<Boolean> outputEnd = new CompletableFuture<>();
+  private final WorkerStreams streams;
   private volatile @Nullable Process process;
   private volatile @Nullable String killReason;
   private volatile String lastErrorLine = "";
@@ -78,6 +79,7 @@ final class WorkerProcess {
     this.config = config;
     this.files = files;
     this.name = name;
+    streams = new WorkerStreams(config.memory(), output -> send(List.of(output)));
     ThreadClass.LATENCY_CRITICAL
         .createThread(name + "-reader", () -> onExit.accept(runUntilExit(onFrame)))
         .start();
@@ -85,6 +87,10 @@ final class WorkerProcess {
 
   void send(List<Output> batch) {
     batches.add(batch);
+  }
+
+  WorkerStreams getStreams() {
+    return streams;
   }
 
   void kill(String reason) {
@@ -133,7 +139,7 @@ final class WorkerProcess {
       var input =
           new DataInputStream(new BufferedInputStream(Channels.newInputStream(channel), 64 << 10));
       while (true) {
-        onFrame.accept(Frame.read(input));
+        onFrame.accept(Frame.read(input, streams));
       }
     } catch (IOException e) {
       if (process == null) {
@@ -143,6 +149,7 @@ final class WorkerProcess {
       LOG.error("{} sent an invalid message", name, e);
       kill("it sent an invalid message");
     } finally {
+      streams.close("the worker that had the body has ended");
       if (writer != null) {
         writer.interrupt();
       }
@@ -215,13 +222,13 @@ final class WorkerProcess {
       while (true) {
         var pending = new ArrayList<>(List.of(batches.take()));
         batches.drainTo(pending);
-        var frame = new FrameWriter();
+        var frame = new FrameWriter(streams);
         for (List<Output> batch : pending) {
           for (Output output : batch) {
             for (boolean isDone = false; !isDone; ) {
               if (frame.getByteCount() >= TARGET_FRAME_BYTES) {
                 frame.writeTo(channel);
-                frame = new FrameWriter();
+                frame = new FrameWriter(streams);
               }
               isDone = output.writeTo(frame);
             }

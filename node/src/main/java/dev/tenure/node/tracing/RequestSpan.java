@@ -34,7 +34,9 @@ public final class RequestSpan {
         headers,
         request.body(),
         request.idempotencyKey(),
-        request.lastPosition());
+        request.lastPosition(),
+        request.bodyStream(),
+        request.acceptsStream());
   }
 
   public void endWithStatus(int httpStatus) {

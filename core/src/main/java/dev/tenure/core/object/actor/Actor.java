@@ -24,6 +24,7 @@ import dev.tenure.core.object.turn.EpochWork;
 import dev.tenure.core.object.turn.Exchange;
 import dev.tenure.core.object.turn.HostWork;
 import dev.tenure.core.object.turn.HttpWork;
+import dev.tenure.core.object.turn.OpenResponses;
 import dev.tenure.core.object.turn.PinnedSnapshots;
 import dev.tenure.core.object.turn.WakeUpWork;
 import dev.tenure.core.object.turn.Work;
@@ -32,6 +33,7 @@ import dev.tenure.core.session.Session;
 import dev.tenure.core.session.SessionTable;
 import dev.tenure.core.session.admission.AdmissionController;
 import dev.tenure.core.session.admission.AdmissionWindow;
+import dev.tenure.core.session.endpoint.BodyCollector;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.session.endpoint.ObjectEndpoint;
@@ -82,6 +84,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
   private final Set<Exchange> exchanges = new LinkedHashSet<>();
   private @Nullable TaskLimiter historyLimiter;
   private @Nullable PinnedSnapshots pinnedSnapshots;
+  private @Nullable OpenResponses openResponses;
   private @Nullable AdmissionWindow requestWindow;
   private long timedRequestCount;
   private @Nullable StopReason stopReason;
@@ -139,7 +142,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
     switch (invocation) {
       case Invocation.Http http -> {
         if (tryAdmitRequest(exchange)) {
-          checkLastPosition(new HttpWork(exchange, http, false));
+          prepareBody(exchange, http);
         } else {
           host.recordEvent("request_window_exceeded");
           exchange.finish(new InvocationResult.Failed(createOverloadError(), null));
@@ -442,6 +445,19 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
   }
 
   @Override
+  public OpenResponses getOpenResponses() {
+    if (openResponses == null) {
+      openResponses = new OpenResponses(getScheduler());
+    }
+    return openResponses;
+  }
+
+  @Override
+  public boolean hasOpenResponses() {
+    return openResponses != null && !openResponses.isEmpty();
+  }
+
+  @Override
   public PinnedSnapshots getPinnedSnapshots() {
     if (pinnedSnapshots == null) {
       pinnedSnapshots = new PinnedSnapshots(getScheduler(), getMemory().getBudget(), owned);
@@ -469,6 +485,22 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
             submitOutput(answer);
           }
         });
+  }
+
+  /** A script that an earlier release has built gets a streamed body whole. */
+  private void prepareBody(Exchange exchange, Invocation.Http http) {
+    if (http.bodyStream() == null || runner.hasStreams()) {
+      checkLastPosition(new HttpWork(exchange, http, false));
+      return;
+    }
+    BodyCollector.collectBody(
+        http.bodyStream(),
+        getScheduler(),
+        getMemory().getBudget(),
+        "a bundle from an earlier release",
+        content ->
+            checkLastPosition(new HttpWork(exchange, http.withCollectedBody(content), false)),
+        error -> exchange.finish(new InvocationResult.Failed(error, null)));
   }
 
   private void checkLastPosition(HttpWork work) {
@@ -569,6 +601,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
         || !mailbox.isEmpty()
         || !gate.isEmpty()
         || !exchanges.isEmpty()
+        || hasOpenResponses()
         || operationCount > 0
         || outbox.getTaskCount() > 0
         || wakeUpTimer.isPurging()
@@ -593,6 +626,9 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
 
   private void endClients() {
     connections.clear();
+    if (openResponses != null) {
+      openResponses.failAll(owned.getId() + " has stopped on its node");
+    }
     dropPinnedSnapshots();
     List.copyOf(exchanges)
         .forEach(exchange -> exchange.interrupt(stopReason == StopReason.DELETED));

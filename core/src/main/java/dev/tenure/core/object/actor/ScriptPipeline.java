@@ -159,6 +159,10 @@ final class ScriptPipeline {
     return generation != null && !generation.isIdle();
   }
 
+  boolean hasStreams() {
+    return host.hasStreams(actor.getOwned().getId());
+  }
+
   long getQuarantineEndMillis() {
     return generation != null ? 0 : host.getQuarantineEndMillis(actor.getOwned().getId());
   }
@@ -402,6 +406,7 @@ final class ScriptPipeline {
 
     private boolean hasBackgroundTimedOut() {
       return actor.getSessions().getCount() == 0
+          && !actor.hasOpenResponses()
           && actor.getScheduler().getMonotonicNanos() - lastEventNanos > BACKGROUND_TIMEOUT_NANOS;
     }
 

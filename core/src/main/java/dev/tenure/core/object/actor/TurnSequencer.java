@@ -14,6 +14,7 @@ import dev.tenure.core.object.turn.HttpWork;
 import dev.tenure.core.object.turn.MemoryWait;
 import dev.tenure.core.object.turn.ObjectRuntime;
 import dev.tenure.core.object.turn.ObjectTurn;
+import dev.tenure.core.object.turn.OpenResponses;
 import dev.tenure.core.object.turn.Refusal;
 import dev.tenure.core.object.turn.ScriptObject;
 import dev.tenure.core.object.turn.TurnOutput;
@@ -283,6 +284,8 @@ final class TurnSequencer implements ObjectTurn.Listener {
     mailbox.putBack(repetition, 0);
     if (script != null) {
       script.failInstance(refusal.error().message());
+    } else if (actor.hasOpenResponses() || !actor.getGate().isEmpty()) {
+      actor.submitOutput(OpenResponses.INSTANCE_LOSS);
     }
     singleStepTurnsLeft = abandoned.getSuspectStepCount();
     abandoned.dropRuntime();
@@ -397,6 +400,11 @@ final class TurnSequencer implements ObjectTurn.Listener {
     if (pipeline != null) {
       runBetweenTurns(() -> pipeline.updatePrincipal(session));
     }
+  }
+
+  /** Whether the object's code takes a streamed request body. */
+  boolean hasStreams() {
+    return script == null || script.hasStreams();
   }
 
   boolean hasBusyScript() {

@@ -6,6 +6,7 @@ import dev.tenure.api.Principal;
 import dev.tenure.api.RefusedException;
 import dev.tenure.api.Response;
 import dev.tenure.core.session.LargeMessage;
+import dev.tenure.core.session.endpoint.BodyStream;
 import dev.tenure.core.session.endpoint.PlainMessage;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
@@ -84,8 +85,16 @@ public record ScriptCommit(
    * The end of an event.
    *
    * @param response what a request gets, whether it has failed or not
+   * @param responseStream takes the place of the response's body
    * @param refusal why a handler that is one transaction has rolled back
    */
   public record Result(
-      @Nullable Response response, byte[] reply, @Nullable RefusedException refusal) {}
+      @Nullable Response response,
+      @Nullable BodyStream responseStream,
+      byte[] reply,
+      @Nullable RefusedException refusal) {
+    public Result(@Nullable Response response, byte[] reply, @Nullable RefusedException refusal) {
+      this(response, null, reply, refusal);
+    }
+  }
 }

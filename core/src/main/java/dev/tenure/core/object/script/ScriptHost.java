@@ -21,6 +21,11 @@ public interface ScriptHost {
   /** Returns the wall time until which {@code objectId} may not run, or 0. */
   long getQuarantineEndMillis(ObjectId objectId);
 
+  /** Returns whether the code of {@code objectId} takes a streamed request body. */
+  default boolean hasStreams(ObjectId objectId) {
+    return false;
+  }
+
   /** Runs events in order. The first commit of each names its {@code eventId}. */
   interface Instance {
     void sendEvent(long eventId, ScriptEvent event);

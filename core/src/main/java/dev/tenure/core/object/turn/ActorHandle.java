@@ -30,6 +30,10 @@ public interface ActorHandle {
 
   PinnedSnapshots getPinnedSnapshots();
 
+  OpenResponses getOpenResponses();
+
+  boolean hasOpenResponses();
+
   TaskLimiter getHistoryLimiter();
 
   Scheduler getScheduler();

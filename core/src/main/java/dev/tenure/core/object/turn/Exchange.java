@@ -1,6 +1,7 @@
 package dev.tenure.core.object.turn;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.session.endpoint.BodyStream;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import java.util.List;
 import java.util.Set;
@@ -53,6 +54,8 @@ public final class Exchange {
   public void finish(InvocationResult outcome) {
     if (openExchanges.remove(this)) {
       callback.accept(outcome);
+    } else {
+      outcome.discard();
     }
   }
 
@@ -68,6 +71,13 @@ public final class Exchange {
 
   /** Finishes through the output gate. Thread: a turn. */
   void emitOutcome(ObjectRuntime runtime, InvocationResult outcome) {
-    runtime.emit(_ -> finish(outcome));
+    runtime.emit(
+        actor -> {
+          BodyStream stream = outcome.findStream();
+          if (stream != null) {
+            actor.getOpenResponses().addStream(stream);
+          }
+          finish(outcome);
+        });
   }
 }

@@ -8,10 +8,13 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.api.Pending;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
+import dev.tenure.api.RequestBody;
+import dev.tenure.api.ResponseStream;
 import dev.tenure.api.Storage;
 import dev.tenure.core.object.model.OutboxEntry;
 import dev.tenure.core.object.salvage.AlarmRuns;
 import dev.tenure.core.session.SessionTable;
+import dev.tenure.core.session.endpoint.BodyStream;
 import dev.tenure.core.storage.history.WakeUpEntry;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.wire.ByteWriter;
@@ -185,6 +188,27 @@ public final class HandlerContext implements ObjectContext {
   @Override
   public Pending<byte[]> call(ObjectId target, byte[] payload) {
     return CallWork.startCall(runtime, Objects.requireNonNull(target), checkMessage(payload));
+  }
+
+  @Override
+  public RequestBody getRequestBody() {
+    return runtime.getTransaction().getRequestScope().getBody();
+  }
+
+  @Override
+  public ResponseStream streamResponse() {
+    return runtime
+        .getTransaction()
+        .getRequestScope()
+        .createResponseStream(BodyStream.UNKNOWN_LENGTH);
+  }
+
+  @Override
+  public ResponseStream streamResponse(long length) {
+    if (length < 0) {
+      throw new IllegalArgumentException("length must be >= 0, got " + length);
+    }
+    return runtime.getTransaction().getRequestScope().createResponseStream(length);
   }
 
   @Override

@@ -86,6 +86,10 @@ public final class HandlerMemory {
     this.state = state;
   }
 
+  MemoryBudget getBudget() {
+    return budget;
+  }
+
   void startTurn(ObjectState turnState) {
     state = turnState;
   }

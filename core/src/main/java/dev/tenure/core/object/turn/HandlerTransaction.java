@@ -59,6 +59,7 @@ final class HandlerTransaction {
   private List<Runnable> continuations = List.of();
 
   private @Nullable Pending<?> deferredResult;
+  private @Nullable RequestScope requestScope;
   private @Nullable Pending<?> startedCopy;
   private @Nullable HostedConnection openingConnection;
   private @Nullable Pending<?> admissionResult;
@@ -243,6 +244,9 @@ final class HandlerTransaction {
     restrictionsBeforeWrite = 0;
     changedConnections = List.of();
     deferredResult = null;
+    if (requestScope != null) {
+      requestScope.rollBack();
+    }
     admissionResult = null;
     startedCopy = null;
     operationCount = 0;
@@ -347,6 +351,17 @@ final class HandlerTransaction {
     }
     continuations.add(onCommitted);
     return 31 * workFingerprint + continuations.size();
+  }
+
+  void setRequestScope(RequestScope scope) {
+    requestScope = scope;
+  }
+
+  RequestScope getRequestScope() {
+    if (requestScope == null) {
+      throw new IllegalStateException("the running handler does not answer an HTTP request");
+    }
+    return requestScope;
   }
 
   void deferResponse(Pending<?> result) {

@@ -3,6 +3,7 @@ package dev.tenure.core.object.turn;
 import dev.tenure.api.DurableObject;
 import dev.tenure.api.Request;
 import dev.tenure.api.Response;
+import dev.tenure.core.session.endpoint.BodyStream;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.storage.state.ObjectState;
@@ -103,6 +104,11 @@ public record HttpWork(
         runtime,
         "onRequest",
         object -> {
+          runtime.getTransaction().getRequestScope().markFirstHandler();
+          if (http.bodyStream() != null) {
+            return object.onRequest(
+                Request.withStreamedBody(http.method(), http.path(), http.query(), headers));
+          }
           byte[] body = runtime.getMemory().copyInput(http.body());
           return object.onRequest(
               new Request(http.method(), http.path(), http.query(), headers, body));
@@ -146,6 +152,8 @@ public record HttpWork(
     boolean requiresWrite =
         key != null && !hasApplied && !runtime.getHostTableLimit().admitsEntryWithoutWrite();
     HandlerTransaction transaction = runtime.begin(http.principal(), http.isReadOnly());
+    var scope = new RequestScope(runtime, http);
+    transaction.setRequestScope(scope);
     var responses = new Response[1];
     Refusal refusal =
         runtime.invoke(
@@ -154,6 +162,7 @@ public record HttpWork(
               Response response = handler.apply(object);
               transaction.markHandlerReturned();
               responses[0] = checkResponse(response, transaction);
+              scope.checkHead(response, isDeferred(response));
               runtime.getMemory().addOutput(responses[0].body().length);
               if (requiresWrite && !transaction.hasSideEffects() && !isDeferred(response)) {
                 throw runtime.createFullStateException();
@@ -190,7 +199,13 @@ public record HttpWork(
     if (refusal == null) {
       runtime.getOutput().addBytes(responses[0].body().length);
     }
-    exchange.emitOutcome(runtime, answer.toOutcome(runtime.getPosition()));
+    InvocationResult outcome = answer.toOutcome(runtime.getPosition());
+    BodyStream stream = scope.getResponseStream();
+    exchange.emitOutcome(
+        runtime,
+        stream != null && outcome instanceof InvocationResult.Answered head
+            ? head.withStream(stream)
+            : outcome);
   }
 
   /** Sets the outcome for the case that the object is deleted before the request has its answer. */

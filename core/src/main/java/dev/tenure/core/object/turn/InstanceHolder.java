@@ -31,6 +31,9 @@ final class InstanceHolder {
   static final class Generation {
     /** The committed continuations that have not run, and that nothing would repeat. */
     int continuationCount;
+
+    /** Whether it has begun responses, which no other instance can continue. */
+    boolean hasStreamedResponses;
   }
 
   /** Marks the factory of instances whose handlers throw {@link Work.Suspension}. */

@@ -319,6 +319,9 @@ public final class ObjectRuntime {
   }
 
   void discardInstance(String cause) {
+    if (instanceHolder.getGeneration().hasStreamedResponses) {
+      emit(OpenResponses.INSTANCE_LOSS);
+    }
     reportDroppedContinuations(instanceHolder.discard(), cause);
   }
 

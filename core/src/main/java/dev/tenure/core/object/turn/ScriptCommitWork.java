@@ -187,6 +187,10 @@ public record ScriptCommitWork(
                   HANDLER_NAME,
                   _ -> {
                     object.applyOperations();
+                    runtime
+                        .getTransaction()
+                        .getRequestScope()
+                        .setScriptStream(result.responseStream());
                     return response;
                   },
                   failure);

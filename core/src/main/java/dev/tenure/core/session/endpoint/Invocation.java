@@ -20,6 +20,9 @@ public sealed interface Invocation {
    *     starting with a slash
    * @param query the URL's query without the question mark, still percent-encoded
    * @param headers with lower-case names
+   * @param bodyStream takes the place of {@code body}. Whoever has submitted the request aborts it
+   *     when the response is complete.
+   * @param acceptsStream whether the response may have a stream, unless it has to be stored
    */
   record Http(
       Principal principal,
@@ -29,8 +32,59 @@ public sealed interface Invocation {
       List<Map.Entry<String, String>> headers,
       byte[] body,
       @Nullable String idempotencyKey,
-      @Nullable Position lastPosition)
+      @Nullable Position lastPosition,
+      @Nullable BodyStream bodyStream,
+      boolean acceptsStream)
       implements Invocation {
+    /** Creates a request whose body and response are complete. */
+    public Http(
+        Principal principal,
+        String method,
+        String path,
+        String query,
+        List<Map.Entry<String, String>> headers,
+        byte[] body,
+        @Nullable String idempotencyKey,
+        @Nullable Position lastPosition) {
+      this(
+          principal, method, path, query, headers, body, idempotencyKey, lastPosition, null, false);
+    }
+
+    /** Returns this request from a caller that has streams, with {@code stream} as its body. */
+    public Http withStreams(@Nullable BodyStream stream) {
+      return new Http(
+          principal,
+          method,
+          path,
+          query,
+          headers,
+          body,
+          idempotencyKey,
+          lastPosition,
+          stream,
+          true);
+    }
+
+    /** Returns this request with the content of its stream. */
+    public Http withCollectedBody(byte[] content) {
+      return new Http(
+          principal,
+          method,
+          path,
+          query,
+          headers,
+          content,
+          idempotencyKey,
+          lastPosition,
+          null,
+          acceptsStream);
+    }
+
+    /** Whether its response may be streamed. That to an idempotency key is stored whole. */
+    public boolean allowsStreamedResponse() {
+      return acceptsStream && (idempotencyKey == null || isReadOnly());
+    }
+
     /** Returns the first value of the header with the lower-case {@code name}. */
     public @Nullable String findHeader(String name) {
       for (Map.Entry<String, String> header : headers) {
@@ -47,7 +101,7 @@ public sealed interface Invocation {
 
     @Override
     public boolean isRepeatable() {
-      return idempotencyKey != null || isReadOnly();
+      return bodyStream == null && (idempotencyKey != null || isReadOnly());
     }
   }
 

@@ -15,5 +15,9 @@ enum GatewayMessage {
   /** A session that is not attached yet has input that waits. */
   EXPEDITE,
   /** Whether the gateway has reserved the memory for an offered body. */
-  BODY_DECISION
+  BODY_DECISION,
+  /** From protocol 5: an INVOKE whose response may be streamed, and whose body may be. */
+  INVOKE_WITH_STREAMS,
+  /** From protocol 5: a message of {@link LinkBodies}. */
+  STREAM
 }

@@ -22,6 +22,7 @@ import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ClientFrameCodec;
 import dev.tenure.wire.HostError;
+import dev.tenure.wire.MalformedDataException;
 import dev.tenure.wire.PeerProtocol;
 import dev.tenure.wire.ServerFrame;
 import dev.tenure.wire.ServerFrameCodec;
@@ -56,6 +57,7 @@ final class InboundLink implements Relay {
   private final RoutingContext context;
   private final LinkStream stream;
   private final OutcomeSender outcomes;
+  private final LinkBodies streamedBodies;
   private final EventEncoder events;
   private final TransferAdmission transfers;
   private final LinkQuota quota;
@@ -83,7 +85,8 @@ final class InboundLink implements Relay {
     events = new EventEncoder(stream, context.memory);
     transfers = new TransferAdmission(stream, context.config.linkWindowBytes());
     quota = new LinkQuota(context, stream);
-    outcomes = new OutcomeSender(stream, context.memory);
+    streamedBodies = new LinkBodies(context, stream);
+    outcomes = new OutcomeSender(stream, streamedBodies, context.memory);
     sessionMemory = new ForwardedMemory(context.memory, MemoryPurpose.CONNECTION);
     invocationMemory = new ForwardedMemory(context.memory, MemoryPurpose.REQUEST);
   }
@@ -101,6 +104,7 @@ final class InboundLink implements Relay {
       }
     }
     outcomes.sendBodyParts();
+    streamedBodies.sendParts();
   }
 
   private void handleMessage(GatewayMessage message, long id, ByteReader reader) {
@@ -131,7 +135,9 @@ final class InboundLink implements Relay {
         closed.ifPresent(session -> session.handleClosed(mayResume));
       }
       case ATTACH -> handleAttach(id, reader);
-      case INVOKE -> handleInvoke(id, reader);
+      case INVOKE -> handleInvoke(id, reader, false);
+      case INVOKE_WITH_STREAMS -> handleInvoke(id, reader, true);
+      case STREAM -> streamedBodies.handleMessage(id, reader);
       case EXPEDITE -> context.directory.expedite(LinkCodec.readObjectId(reader));
       case BODY_DECISION -> outcomes.handleDecision(id, reader.readBoolean());
     }
@@ -297,11 +303,12 @@ final class InboundLink implements Relay {
     }
   }
 
-  private void handleInvoke(long id, ByteReader reader) {
+  private void handleInvoke(long id, ByteReader reader, boolean hasStreams) {
     ObjectId objectId = LinkCodec.readObjectId(reader);
     Hints hints = LinkCodec.readHints(reader);
     int startIndex = reader.getIndex();
-    Invocation invocation = LinkCodec.readInvocation(reader);
+    Invocation invocation =
+        hasStreams ? readStreamingRequest(id, reader) : LinkCodec.readInvocation(reader);
     long pairCount =
         invocation instanceof Invocation.Http http
             ? http.headers().size() + http.principal().claims().size()
@@ -324,10 +331,19 @@ final class InboundLink implements Relay {
     }
   }
 
+  private Invocation readStreamingRequest(long id, ByteReader reader) {
+    if (!(LinkCodec.readInvocation(reader) instanceof Invocation.Http http)) {
+      throw new MalformedDataException("a call cannot have streams: id=" + id);
+    }
+    return http.withStreams(
+        reader.readBoolean() ? streamedBodies.addReceiver(id, reader.readLong()) : null);
+  }
+
   private boolean tryAdmit(ForwardedMemory memory, long id, ObjectId objectId, long byteCount) {
     HostError refusal = memory.tryReserve(id, objectId, byteCount);
     if (refusal != null) {
       context.events.recordEvent("forwarded_work_refused");
+      streamedBodies.endRequest(id);
       refusal.writeTo(stream.beginMessage(OwnerMessage.LOOKUP_FAILED, id));
     }
     return refusal == null;
@@ -376,6 +392,7 @@ final class InboundLink implements Relay {
     private ByteWriter beginRefusal(OwnerMessage message) {
       removeSession(id);
       invocationMemory.release(id);
+      streamedBodies.endRequest(id);
       return stream.beginMessage(message, id);
     }
   }
@@ -401,6 +418,7 @@ final class InboundLink implements Relay {
     lookups.clear();
     stream.close();
     outcomes.close();
+    streamedBodies.close("the client's node has failed, or cannot be reached");
     SlicedVisit.start(
         context.scheduler,
         SlicedVisit.Pace.ACTION,

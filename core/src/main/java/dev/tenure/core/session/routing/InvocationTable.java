@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Admits invocations and enforces their deadlines. All have the same timeout, so arrival order is
- * deadline order and one timer serves them all.
+ * deadline order and one timer serves them all. One whose streamed body makes progress gets
+ * another.
  *
  * <p>Thread: the shard.
  */
@@ -77,10 +78,14 @@ final class InvocationTable {
 
   void remove(RoutedInvocation routed) {
     if (pending.remove(routed)) {
-      if (lastScanNanos - routed.startNanos >= InputBudget.STALL_NANOS) {
-        overdueCounts.computeIfPresent(routed.objectId, (_, count) -> count > 1 ? count - 1 : null);
-      }
-      context.inputBudget.add(-InputBudget.getCost(routed.invocation.body()));
+      removeOverdueCount(routed);
+      context.inputBudget.add(-InputBudget.getCost(routed.getInvocation().body()));
+    }
+  }
+
+  private void removeOverdueCount(RoutedInvocation routed) {
+    if (lastScanNanos - routed.startNanos >= InputBudget.STALL_NANOS) {
+      overdueCounts.computeIfPresent(routed.objectId, (_, count) -> count > 1 ? count - 1 : null);
     }
   }
 
@@ -109,7 +114,14 @@ final class InvocationTable {
 
   private void expireInvocations() {
     while (!pending.isEmpty() && getRemainingNanos(pending.getFirst()) <= 0) {
-      pending.getFirst().handleDeadline();
+      RoutedInvocation routed = pending.getFirst();
+      if (routed.takeUploadProgress()) {
+        removeOverdueCount(routed);
+        routed.startNanos = context.scheduler.getMonotonicNanos();
+        pending.addLast(routed);
+      } else {
+        routed.handleDeadline();
+      }
     }
     isTimerScheduled = false;
     scheduleTimer();

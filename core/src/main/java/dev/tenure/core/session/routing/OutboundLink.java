@@ -4,7 +4,9 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.port.SlicedVisit;
+import dev.tenure.core.session.endpoint.BodyStream;
 import dev.tenure.core.session.endpoint.EncodedFrame;
+import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.session.endpoint.SessionEvent;
 import dev.tenure.core.session.output.FeedTable;
@@ -12,6 +14,8 @@ import dev.tenure.core.storage.history.Fields;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.HostError;
+import dev.tenure.wire.MalformedDataException;
+import dev.tenure.wire.PeerProtocol;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -48,6 +52,8 @@ final class OutboundLink {
   private final Long2ObjectHashMap<LinkAttachment> attachments = new Long2ObjectHashMap<>();
   private final Long2ObjectHashMap<RoutedInvocation> invocations = new Long2ObjectHashMap<>();
   private final BodyReceiver bodies;
+  private final LinkBodies streamedBodies;
+  private final boolean hasStreams;
   private long nextId = 1;
   private int idleTicks;
   private int revokedTicks;
@@ -60,6 +66,8 @@ final class OutboundLink {
     events = new EventDecoder(context.output);
     feeds = context.createFeedTable();
     bodies = new BodyReceiver(stream, invocations);
+    streamedBodies = new LinkBodies(context, stream);
+    hasStreams = context.messenger.sharesProtocol(owner.peer(), PeerProtocol.V5);
     monitor = new OwnerMonitor(context, owner, stream, onRevoked);
   }
 
@@ -73,6 +81,11 @@ final class OutboundLink {
 
   OwnerMonitor getMonitor() {
     return monitor;
+  }
+
+  /** Whether the owner takes and returns streamed bodies. */
+  boolean hasStreams() {
+    return hasStreams;
   }
 
   void submit(RoutedWork work) {
@@ -116,9 +129,22 @@ final class OutboundLink {
   void sendInvocation(RoutedInvocation routed) {
     long id = nextId++;
     invocations.put(id, routed);
-    ByteWriter writer = stream.beginMessage(GatewayMessage.INVOKE, id);
+    Invocation invocation = routed.getInvocation();
+    boolean isStreaming =
+        hasStreams && invocation instanceof Invocation.Http http && http.acceptsStream();
+    ByteWriter writer =
+        stream.beginMessage(
+            isStreaming ? GatewayMessage.INVOKE_WITH_STREAMS : GatewayMessage.INVOKE, id);
     LinkCodec.writeTarget(writer, routed.objectId, routed.getHints());
-    LinkCodec.writeInvocation(writer, routed.invocation);
+    LinkCodec.writeInvocation(writer, invocation);
+    if (isStreaming) {
+      BodyStream body = routed.findBodyStream();
+      writer.writeBoolean(body != null);
+      if (body != null) {
+        writer.writeLong(body.getLength());
+        streamedBodies.addSender(id, body);
+      }
+    }
   }
 
   void handlePacket(LinkHeader header, ByteReader body) {
@@ -127,6 +153,7 @@ final class OutboundLink {
     if (stream.acceptPacket(header, body)) {
       handleMessages(body);
     }
+    streamedBodies.sendParts();
     if (!held.isEmpty()) {
       forwardHeldWork();
     }
@@ -160,6 +187,13 @@ final class OutboundLink {
         case OUTCOME ->
             bodies.finishBody(
                 id, LinkCodec.readOutcome(reader), outcome -> handleOutcome(id, outcome));
+        case STREAMED_OUTCOME -> {
+          if (!(LinkCodec.readOutcome(reader) instanceof InvocationResult.Answered answered)) {
+            throw new MalformedDataException("a streamed outcome is no answer: id=" + id);
+          }
+          handleOutcome(id, answered.withStream(streamedBodies.addReceiver(id, reader.readLong())));
+        }
+        case STREAM -> streamedBodies.handleMessage(id, reader);
         case BODY_OFFER -> bodies.handleOffer(id, reader.readInt());
         case BODY_PART -> bodies.handlePart(id, reader);
         case REDIRECT -> {
@@ -193,7 +227,12 @@ final class OutboundLink {
 
   private void handleOutcome(long id, InvocationResult outcome) {
     RoutedInvocation routed = invocations.remove(id);
-    if (routed != null) {
+    if (outcome.findStream() == null) {
+      streamedBodies.endRequest(id);
+    }
+    if (routed == null) {
+      outcome.discard();
+    } else {
       routed.handleOutcome(outcome);
     }
   }
@@ -203,6 +242,7 @@ final class OutboundLink {
     if (routed == null) {
       return Optional.ofNullable(attachments.remove(id)).map(attachment -> attachment.session);
     }
+    streamedBodies.endRequest(id);
     routed.markNotRun();
     return Optional.of(routed);
   }
@@ -211,7 +251,7 @@ final class OutboundLink {
   boolean handleTick() {
     if (isRevoked) {
       stream.handleTick(false);
-      return invocations.isEmpty() || ++revokedTicks > LINGER_TICKS;
+      return (invocations.isEmpty() && streamedBodies.isEmpty()) || ++revokedTicks > LINGER_TICKS;
     }
     monitor.handleTick();
     held.removeIf(RoutedWork::isFinished);
@@ -221,7 +261,10 @@ final class OutboundLink {
     }
     if (++idleTicks % IDLE_TIMEOUT_TICKS == 0) {
       invocations.values().removeIf(RoutedWork::isFinished);
-      if (held.isEmpty() && attachments.isEmpty() && invocations.isEmpty()) {
+      if (held.isEmpty()
+          && attachments.isEmpty()
+          && invocations.isEmpty()
+          && streamedBodies.isEmpty()) {
         return true;
       }
     }
@@ -233,12 +276,13 @@ final class OutboundLink {
   void handleRevoked() {
     isRevoked = true;
     returnSessions();
-    interruptInvocations(routed -> routed.invocation.isRepeatable());
+    interruptInvocations(routed -> routed.getInvocation().isRepeatable());
   }
 
   void close() {
     stream.close();
     events.close();
+    streamedBodies.close("the object's node has failed, or cannot be reached");
     returnSessions();
     interruptInvocations(_ -> true);
   }

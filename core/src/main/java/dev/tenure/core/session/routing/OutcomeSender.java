@@ -4,6 +4,7 @@ import dev.tenure.core.memory.ChargedQueue;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.session.endpoint.BodyStream;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.ErrorCode;
@@ -38,16 +39,21 @@ final class OutcomeSender {
   }
 
   private final LinkStream stream;
+  private final LinkBodies streamedBodies;
   private final ChargedQueue<Transfer> offers;
   private final ChargedQueue<Transfer> transfers;
 
-  OutcomeSender(LinkStream stream, MemoryAccount memory) {
+  OutcomeSender(LinkStream stream, LinkBodies streamedBodies, MemoryAccount memory) {
+    this.streamedBodies = streamedBodies;
     this.stream = stream;
     offers = new ChargedQueue<>(memory, MemoryPurpose.OUTPUT, Transfer::getHeapBytes);
     transfers = new ChargedQueue<>(memory, MemoryPurpose.OUTPUT, Transfer::getHeapBytes);
   }
 
   void send(long id, InvocationResult outcome) {
+    if (outcome.findStream() == null) {
+      streamedBodies.endRequest(id);
+    }
     if (!(outcome instanceof InvocationResult.Answered answered)
         || answered.body().length <= stream.getSegmentBytes()) {
       writeOutcome(id, outcome);
@@ -92,14 +98,22 @@ final class OutcomeSender {
   }
 
   private void writeOutcome(long id, InvocationResult outcome) {
-    ByteWriter writer = stream.beginMessage(OwnerMessage.OUTCOME, id);
+    BodyStream body = outcome.findStream();
+    ByteWriter writer =
+        stream.beginMessage(
+            body == null ? OwnerMessage.OUTCOME : OwnerMessage.STREAMED_OUTCOME, id);
     try {
       LinkCodec.writeOutcome(writer, outcome);
+      if (body != null) {
+        writer.writeLong(body.getLength());
+        streamedBodies.addSender(id, body);
+      }
     } catch (RuntimeException e) {
       stream.discardMessage();
       var error = HostError.of(ErrorCode.INTERNAL_ERROR, "the owner cannot encode an outcome");
       LOGGER.error(error.message(), e);
-      writeOutcome(id, new InvocationResult.Failed(error, null));
+      outcome.discard();
+      send(id, new InvocationResult.Failed(error, null));
     }
   }
 }

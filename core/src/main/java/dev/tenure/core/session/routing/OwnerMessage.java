@@ -18,5 +18,9 @@ enum OwnerMessage {
   BODY_OFFER,
   /** A piece of a large response body, ahead of its OUTCOME. */
   BODY_PART,
-  OUTCOME
+  OUTCOME,
+  /** From protocol 5: an OUTCOME, and the length of its streamed body. */
+  STREAMED_OUTCOME,
+  /** From protocol 5: a message of {@link LinkBodies}. */
+  STREAM
 }

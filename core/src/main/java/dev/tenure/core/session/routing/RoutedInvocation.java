@@ -7,6 +7,9 @@ import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Peer;
+import dev.tenure.core.session.admission.InputBudget;
+import dev.tenure.core.session.endpoint.BodyCollector;
+import dev.tenure.core.session.endpoint.BodyStream;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.session.endpoint.ObjectEndpoint;
@@ -30,8 +33,11 @@ import org.jspecify.annotations.Nullable;
 final class RoutedInvocation extends RoutedWork {
   private static final long WITHDRAWAL_TIMEOUT_NANOS = 2_000_000_000L;
 
-  final Invocation invocation;
-  final long startNanos;
+  /** The start of the timeout, which the progress of a streamed body restarts. */
+  long startNanos;
+
+  private Invocation invocation;
+  private long streamedBytesAtStart;
   private final InvocationTable table;
   private final OutcomeCallback callback;
   private @Nullable Reservation responseMemory;
@@ -64,6 +70,22 @@ final class RoutedInvocation extends RoutedWork {
   boolean prefersLocalOwner() {
     return invocation instanceof Invocation.Http http
         && "websocket".equalsIgnoreCase(http.findHeader("upgrade"));
+  }
+
+  Invocation getInvocation() {
+    return invocation;
+  }
+
+  @Nullable BodyStream findBodyStream() {
+    return invocation instanceof Invocation.Http http ? http.bodyStream() : null;
+  }
+
+  /** Returns whether more of a streamed body has arrived since the last call. */
+  boolean takeUploadProgress() {
+    BodyStream body = findBodyStream();
+    long previousBytes = streamedBytesAtStart;
+    streamedBytesAtStart = body == null || !body.isOpened() ? 0 : body.getWrittenBytes();
+    return streamedBytesAtStart > previousBytes;
   }
 
   @Override
@@ -177,8 +199,29 @@ final class RoutedInvocation extends RoutedWork {
       retry();
       return;
     }
+    if (invocation instanceof Invocation.Http http
+        && http.bodyStream() != null
+        && !link.hasStreams()) {
+      BodyCollector.collectBody(
+          http.bodyStream(),
+          context.scheduler,
+          context.memory.getBudget(),
+          "the earlier release on node " + link.getOwner().peer().name(),
+          content -> continueWithBody(http.withCollectedBody(content)),
+          error -> handleOutcome(new InvocationResult.Failed(error, null)));
+      return;
+    }
     beginAttempt(link.getOwner().peer(), true);
     link.sendInvocation(this);
+  }
+
+  private void continueWithBody(Invocation.Http collected) {
+    if (!isFinished) {
+      context.inputBudget.add(-InputBudget.getCost(invocation.body()));
+      context.inputBudget.add(InputBudget.getCost(collected.body()));
+      invocation = collected;
+      findOwner();
+    }
   }
 
   /** Whether the last tenth of the request timeout has begun. */
@@ -218,12 +261,18 @@ final class RoutedInvocation extends RoutedWork {
 
   void handleOutcome(InvocationResult outcome) {
     if (isFinished) {
+      outcome.discard();
       return;
     }
+    BodyStream body = findBodyStream();
     setAttemptOutstanding(false);
     responseBody = null;
     switch (outcome) {
       case InvocationResult.Final result -> finish(result);
+      case InvocationResult.NotRun _ when body != null && body.isOpened() ->
+          fail(
+              HostError.of(
+                  ErrorCode.UNAVAILABLE, objectId + " stopped while the body was being sent"));
       case InvocationResult.NotRun _ -> retry();
       case InvocationResult.Interrupted _ -> {
         wasInterrupted = true;

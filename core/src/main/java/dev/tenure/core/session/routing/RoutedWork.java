@@ -172,7 +172,7 @@ abstract sealed class RoutedWork implements EndpointDirectory.Callback
   final Hints getHints() {
     boolean isWakeUp =
         this instanceof RoutedInvocation routed
-            && routed.invocation instanceof Invocation.Call call
+            && routed.getInvocation() instanceof Invocation.Call call
             && call.operation().equals(Invocation.Call.WAKE_UP_OPERATION);
     // A node that has missed the revocation reads the lease of an unreachable owner.
     List<IncarnationId> unreachable =
