@@ -11,7 +11,7 @@ public final class UrlScores {
   /** {@code objectId} is {@code TYPE/NAME}, without percent-encoding. */
   public static long computeScore(URI nodeUrl, String objectId) {
     String path = nodeUrl.getRawPath() + (nodeUrl.getRawPath().endsWith("/") ? "" : "/");
-    String host = nodeUrl.getHost().toLowerCase(Locale.ROOT);
+    String host = UrlHosts.getHost(nodeUrl).toLowerCase(Locale.ROOT);
     return computeHash(host + ":" + getPort(nodeUrl) + path + objectId);
   }
 
@@ -28,7 +28,7 @@ public final class UrlScores {
   /** Returns the port of {@code url}, or the default of its scheme. */
   public static int getPort(URI url) {
     boolean usesTls = url.getScheme().equals("https") || url.getScheme().equals("wss");
-    return url.getPort() >= 0 ? url.getPort() : usesTls ? 443 : 80;
+    return UrlHosts.getPort(url) >= 0 ? UrlHosts.getPort(url) : usesTls ? 443 : 80;
   }
 
   /** FNV-1a with the finalizer of MurmurHash3. */

@@ -3,7 +3,11 @@ package dev.tenure.cli.admin;
 import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.config.AdminTokenOption;
+import dev.tenure.wire.UrlHosts;
+import java.net.InetAddress;
 import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.UnknownHostException;
 import java.net.http.HttpRequest;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
@@ -29,16 +33,29 @@ public record AdminClient(URI url, AdminTokenOption token) {
   }
 
   public AdminClient {
-    if (!url.toString().matches("https?://.+") || url.getHost() == null) {
+    if (!url.toString().matches("https?://.+") || !UrlHosts.hasHost(url)) {
       throw new IllegalArgumentException(
           "the admin URL is '%s', but must be like %s".formatted(url, DEFAULT_URL));
+    }
+  }
+
+  /** The JDK's client refuses a host with an underscore, so it gets that host's address. */
+  private URI resolveUrl() {
+    if (url.getHost() != null) {
+      return url;
+    }
+    try {
+      String address = InetAddress.getByName(UrlHosts.getHost(url)).getHostAddress();
+      return new URI(url.getScheme(), null, address, UrlHosts.getPort(url), null, null, null);
+    } catch (UnknownHostException | URISyntaxException e) {
+      throw new OperatorException("no answer from the admin port at " + url + ": " + e, e);
     }
   }
 
   public <T> T sendRequest(String method, String path, Duration timeout, Class<T> type)
       throws InterruptedException {
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(url.resolve(path))
+        HttpRequest.newBuilder(resolveUrl().resolve(path))
             .method(method, HttpRequest.BodyPublishers.noBody());
     token.readToken().ifPresent(value -> request.header("Authorization", "Bearer " + value));
     try {

@@ -24,6 +24,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.net.URI;
+import java.net.URL;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -46,15 +47,17 @@ public final class UpstreamBackend implements Backend {
 
   public UpstreamBackend(URI upstream, EventLoopGroup eventLoops, int maxBodyBytes)
       throws IOException {
-    String host = upstream.getHost();
-    if (host == null || !upstream.toString().matches("https?://[^/?#]+/?")) {
+    if (!upstream.toString().matches("https?://[^/?#]+/?")) {
       throw new IllegalArgumentException(
           "upstream must be http://HOST[:PORT] or https://HOST[:PORT], got '" + upstream + "'");
     }
     this.upstream = upstream;
     SslContext tls =
         upstream.getScheme().equals("https") ? SslContextBuilder.forClient().build() : null;
-    int port = upstream.getPort() >= 0 ? upstream.getPort() : tls == null ? 80 : 443;
+    // Unlike a URI, it allows an underscore in the host.
+    URL url = upstream.toURL();
+    String host = url.getHost();
+    int port = url.getPort() >= 0 ? url.getPort() : url.getDefaultPort();
     Bootstrap bootstrap =
         new Bootstrap()
             .group(eventLoops)

@@ -107,7 +107,7 @@ public final class NodeConfig {
               && options.traceEndpoint.getHost() != null,
           "--trace-endpoint",
           Urls.hideCredentials(options.traceEndpoint.toString()),
-          "an http or https URL");
+          "an http or https URL, with no underscore in its host");
     }
     require(
         options.traceRatio >= 0 && options.traceRatio <= 1,

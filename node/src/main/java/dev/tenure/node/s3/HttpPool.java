@@ -3,6 +3,7 @@ package dev.tenure.node.s3;
 import dev.tenure.node.loop.SocketTransport;
 import dev.tenure.node.s3.HttpConnection.Request;
 import dev.tenure.node.s3.HttpConnection.Response;
+import dev.tenure.wire.UrlHosts;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -121,7 +122,7 @@ final class HttpPool {
 
   private List<InetAddress> lookUpAddresses() {
     try {
-      return List.of(InetAddress.getAllByName(route.getFirstHop().getHost()));
+      return List.of(InetAddress.getAllByName(UrlHosts.getHost(route.getFirstHop())));
     } catch (UnknownHostException e) {
       throw new UncheckedIOException(new IOException("cannot resolve " + e.getMessage(), e));
     }

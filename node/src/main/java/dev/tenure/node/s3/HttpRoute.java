@@ -3,6 +3,7 @@ package dev.tenure.node.s3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tenure.node.s3.HttpConnection.Request;
+import dev.tenure.wire.UrlHosts;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -39,7 +40,7 @@ final class HttpRoute {
     this.target = target;
     boolean isDirect =
         settings.host() == null
-            || settings.nonProxyHosts().stream().anyMatch(target.getHost()::matches);
+            || settings.nonProxyHosts().stream().anyMatch(UrlHosts.getHost(target)::matches);
     proxy =
         isDirect
             ? null
@@ -69,7 +70,7 @@ final class HttpRoute {
   }
 
   static int getPort(URI url) {
-    return url.getPort() > 0 ? url.getPort() : usesTls(url) ? 443 : 80;
+    return UrlHosts.getPort(url) > 0 ? UrlHosts.getPort(url) : usesTls(url) ? 443 : 80;
   }
 
   URI getFirstHop() {
@@ -96,7 +97,7 @@ final class HttpRoute {
     if (proxy == null || !usesTls(target)) {
       return CompletableFuture.completedFuture(first);
     }
-    String authority = target.getHost() + ":" + getPort(target);
+    String authority = UrlHosts.getHost(target) + ":" + getPort(target);
     var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.CONNECT, authority);
     head.headers().set(HttpHeaderNames.HOST, authority);
     return first
@@ -116,7 +117,7 @@ final class HttpRoute {
 
   private HttpConnection openConnection(Channel channel, URI peer) {
     if (tlsContext != null && usesTls(peer)) {
-      String host = peer.getHost();
+      String host = UrlHosts.getHost(peer);
       SslHandler handler =
           tlsContext.newHandler(
               channel.alloc(),

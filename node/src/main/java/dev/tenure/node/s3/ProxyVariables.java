@@ -1,6 +1,7 @@
 package dev.tenure.node.s3;
 
 import dev.tenure.node.common.HostPort;
+import dev.tenure.wire.UrlHosts;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.Arrays;
@@ -49,12 +50,13 @@ record ProxyVariables(Map<String, String> environment) {
       return new URI(value.contains("://") ? value : "http://" + value).parseServerAuthority();
     } catch (URISyntaxException _) {
       // The cause would show a password.
-      throw new IllegalArgumentException(name + " must be http://[USER:PASSWORD@]HOST:PORT");
+      throw new IllegalArgumentException(
+          name + " must be http://[USER:PASSWORD@]HOST:PORT, with no underscore in HOST");
     }
   }
 
   private boolean isExcluded(URI target) {
-    String host = target.getHost().toLowerCase(Locale.ROOT);
+    String host = UrlHosts.getHost(target).toLowerCase(Locale.ROOT);
     return HostPort.isLoopbackAuthority(host)
         || Arrays.stream(getVariable("no_proxy").orElse("").split("[,\\s]+", -1))
             .map(entry -> entry.toLowerCase(Locale.ROOT).replaceFirst("^\\*?\\.", ""))

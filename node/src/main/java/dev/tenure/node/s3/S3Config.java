@@ -1,6 +1,7 @@
 package dev.tenure.node.s3;
 
 import dev.tenure.node.common.Urls;
+import dev.tenure.wire.UrlHosts;
 import java.net.URI;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ public record S3Config(
 
   public S3Config {
     if (endpoint != null
-        && (endpoint.getHost() == null
+        && (!UrlHosts.hasHost(endpoint)
             || !("http".equals(endpoint.getScheme()) || "https".equals(endpoint.getScheme())))) {
       throw new IllegalArgumentException(
           "--endpoint must be an http:// or https:// URL, got '%s'"

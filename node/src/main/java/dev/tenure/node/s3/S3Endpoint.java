@@ -1,6 +1,7 @@
 package dev.tenure.node.s3;
 
 import dev.tenure.node.clock.StoreClock;
+import dev.tenure.wire.UrlHosts;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -42,10 +43,10 @@ final class S3Endpoint {
     bucketUrl = resolveBucketUrl(config, identity);
     // A front end may drop a default port before the store checks the signature.
     host =
-        bucketUrl.getHost()
-            + (SdkHttpUtils.isUsingStandardPort(bucketUrl.getScheme(), bucketUrl.getPort())
+        UrlHosts.getHost(bucketUrl)
+            + (SdkHttpUtils.isUsingStandardPort(bucketUrl.getScheme(), UrlHosts.getPort(bucketUrl))
                 ? ""
-                : ":" + bucketUrl.getPort());
+                : ":" + UrlHosts.getPort(bucketUrl));
     signer = new RequestSigner(identity.region().id(), !HttpRoute.usesTls(bucketUrl));
     route = new HttpRoute(bucketUrl, selectProxy.apply(bucketUrl));
   }

@@ -1,6 +1,7 @@
 package dev.tenure.client.transport;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.wire.UrlHosts;
 import java.net.URI;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
@@ -15,7 +16,7 @@ public final class ObjectUris {
 
   /** Throws {@link IllegalArgumentException} unless {@code nodeUrl} can address a node. */
   public static URI checkNodeUrl(URI nodeUrl) {
-    if (nodeUrl.getHost() == null
+    if (!UrlHosts.hasHost(nodeUrl)
         || nodeUrl.getScheme() == null
         || !SCHEMES.contains(nodeUrl.getScheme())
         || nodeUrl.getRawQuery() != null) {

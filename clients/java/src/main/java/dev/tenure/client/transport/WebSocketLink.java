@@ -1,6 +1,7 @@
 package dev.tenure.client.transport;
 
 import dev.tenure.wire.Limits;
+import dev.tenure.wire.UrlHosts;
 import dev.tenure.wire.UrlScores;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -13,7 +14,9 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
@@ -54,7 +57,7 @@ final class WebSocketLink extends ChannelInboundHandlerAdapter implements Link {
     boolean secure = uri.getScheme().equals("wss");
     int port = UrlScores.getPort(uri);
     HostResolver.SYSTEM
-        .resolveHost(uri.getHost())
+        .resolveHost(UrlHosts.getHost(uri))
         .whenCompleteAsync(
             (address, error) -> {
               if (error != null) {
@@ -101,7 +104,8 @@ final class WebSocketLink extends ChannelInboundHandlerAdapter implements Link {
   private SslHandler createTlsHandler(Channel newChannel, @Nullable SslContext sslContext)
       throws SSLException {
     SslContext context = sslContext != null ? sslContext : SslContextBuilder.forClient().build();
-    SslHandler tls = context.newHandler(newChannel.alloc(), uri.getHost(), UrlScores.getPort(uri));
+    SslHandler tls =
+        context.newHandler(newChannel.alloc(), UrlHosts.getHost(uri), UrlScores.getPort(uri));
     // Only a context from SslContextBuilder verifies the host name by itself.
     SSLParameters parameters = tls.engine().getSSLParameters();
     parameters.setEndpointIdentificationAlgorithm("HTTPS");
@@ -182,7 +186,7 @@ final class WebSocketLink extends ChannelInboundHandlerAdapter implements Link {
   private void reportLoss(String reason, int httpStatus) {
     if (!closed) {
       close();
-      handler.onLost(uri.getHost() + ":" + uri.getPort() + ": " + reason, httpStatus);
+      handler.onLost(UrlHosts.formatAuthority(uri) + ": " + reason, httpStatus);
     }
   }
 
@@ -190,6 +194,8 @@ final class WebSocketLink extends ChannelInboundHandlerAdapter implements Link {
     var config =
         WebSocketClientProtocolConfig.newBuilder()
             .webSocketUri(uri)
+            .customHeaders(
+                new DefaultHttpHeaders().set(HttpHeaderNames.HOST, UrlHosts.formatAuthority(uri)))
             .subprotocol(subprotocols)
             .generateOriginHeader(false)
             .withUTF8Validator(false)
