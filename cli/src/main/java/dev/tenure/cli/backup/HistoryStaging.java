@@ -10,13 +10,13 @@ import dev.tenure.core.port.Bucket.DeleteResult;
 import dev.tenure.core.port.Bucket.GetResult;
 import dev.tenure.core.port.Bucket.PutResult;
 import dev.tenure.core.port.Bucket.Stored;
+import dev.tenure.core.storage.history.BlobUploader;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.HistoryRewriter;
 import dev.tenure.core.storage.history.Manifest;
-import dev.tenure.core.storage.history.ManifestWriter;
 import dev.tenure.core.storage.history.RecordRun;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -63,12 +63,17 @@ final class HistoryStaging {
     }
     ObjectKey key = object.history().objectKey();
     Head head = object.head();
+    var uploader = new BlobUploader(session.getStore(), config, key, head.revision());
     Manifest withTail =
         session.await(
             callback ->
-                new ManifestWriter(session.getStore(), config, key, head)
-                    .append(object.history().recentRuns(), null, config.chunkBytes(), callback));
-    var rewriter = new HistoryRewriter(session.getStore(), config, key, head.revision(), withTail);
+                uploader.appendRuns(
+                    head.manifest(),
+                    object.history().recentRuns(),
+                    null,
+                    config.chunkBytes(),
+                    callback));
+    var rewriter = new HistoryRewriter(uploader, withTail);
     return session.read(callback -> rewriter.truncateAfter(position.sequence(), callback));
   }
 

@@ -15,6 +15,7 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.PurgeMarks;
 import dev.tenure.core.storage.history.BlobId;
+import dev.tenure.core.storage.history.BlobUploader;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
 import dev.tenure.core.storage.history.ErasureLimit;
 import dev.tenure.core.storage.history.Head;
@@ -26,7 +27,6 @@ import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.LossEntry;
 import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.core.storage.history.Manifest;
-import dev.tenure.core.storage.history.ManifestWriter;
 import dev.tenure.core.storage.history.Positions;
 import dev.tenure.core.storage.history.RecordRun;
 import dev.tenure.core.storage.history.SalvageStore;
@@ -537,25 +537,24 @@ final class ObjectRecovery {
     if (copy.isSnapshotDue(0, config)) {
       copy = append(copy, List.of(), latest.snapshot());
     }
-    return new Manifest(
-        copy.cut(),
-        copy.index(),
-        copy.snapshot(),
-        copy.permanentSnapshot(),
-        copy.inline(),
-        original.epochs(),
-        original.pinned().stream().map(pinned -> copySnapshot(backedUp, pinned)).toList());
+    return copy.withEpochs(original.epochs())
+        .withPinned(
+            original.pinned().stream().map(pinned -> copySnapshot(backedUp, pinned)).toList());
   }
 
   private SnapshotRef copySnapshot(Head backedUp, SnapshotRef snapshot) {
     ObjectState state = readSnapshot(backedUp, snapshot);
-    Manifest fragment = Manifest.createFragment(RecordRun.createEmpty(snapshot.mark()));
-    return requireNonNull(append(fragment, List.of(), state.snapshot()).snapshot());
+    return target.read(
+        callback -> createUploader().storeSnapshot(snapshot.mark(), state.snapshot(), callback));
   }
 
   private Manifest append(Manifest base, List<RecordRun> runs, @Nullable StateSnapshot state) {
+    return target.await(
+        callback -> createUploader().appendRuns(base, runs, state, config.inlineBytes(), callback));
+  }
+
+  private BlobUploader createUploader() {
     long baseRevision = ((Vacant) requireNonNull(occupant)).target().baseRevision();
-    var writer = new ManifestWriter(target.getStore(), config, key, baseRevision, base);
-    return target.await(callback -> writer.append(runs, state, config.inlineBytes(), callback));
+    return new BlobUploader(target.getStore(), config, key, baseRevision);
   }
 }

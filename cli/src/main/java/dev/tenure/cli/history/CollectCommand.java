@@ -17,6 +17,7 @@ import dev.tenure.core.storage.head.HeadChange.Amendment;
 import dev.tenure.core.storage.head.HeadCommitter;
 import dev.tenure.core.storage.head.HeadResult;
 import dev.tenure.core.storage.head.HeadResult.Replaced;
+import dev.tenure.core.storage.history.BlobUploader;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeldHeads;
 import dev.tenure.core.storage.history.History;
@@ -237,13 +238,9 @@ public final class CollectCommand implements Callable<Integer> {
       BucketSession session, ObjectKey key, Head head, long sequence) {
     Collection<Position> pins =
         Pins.loadPins(session.readLatestState(new History(key, head.manifest()))).values();
-    var rewriter =
-        new HistoryRewriter(
-            session.getStore(),
-            HistoryConfig.createDefault(),
-            key,
-            head.revision(),
-            head.manifest());
+    var uploader =
+        new BlobUploader(session.getStore(), HistoryConfig.createDefault(), key, head.revision());
+    var rewriter = new HistoryRewriter(uploader, head.manifest());
     Manifest shortened = session.read(callback -> rewriter.purgeThrough(sequence, false, callback));
     return session.read(callback -> rewriter.keepPins(shortened, pins, callback));
   }

@@ -10,10 +10,10 @@ import dev.tenure.core.port.Bucket;
 import dev.tenure.core.storage.head.HeadChange.Amendment;
 import dev.tenure.core.storage.head.HeadCommitter;
 import dev.tenure.core.storage.head.HeadResult;
+import dev.tenure.core.storage.history.BlobUploader;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.core.storage.history.Manifest;
-import dev.tenure.core.storage.history.ManifestWriter;
 import dev.tenure.core.storage.history.RecordBuffer;
 import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.state.WriteRecord;
@@ -101,8 +101,9 @@ abstract class EmulatedBucketTest {
     Manifest manifest =
         session.await(
             callback ->
-                new ManifestWriter(session.getStore(), config, key, head)
-                    .append(buffer.getRuns(), null, config.inlineBytes(), callback));
+                new BlobUploader(session.getStore(), config, key, head.revision())
+                    .appendRuns(
+                        head.manifest(), buffer.getRuns(), null, config.inlineBytes(), callback));
     Head next = head.advance(manifest, 1).withNewEpoch(id, null, 0);
     session.<HeadResult>await(
         callback ->

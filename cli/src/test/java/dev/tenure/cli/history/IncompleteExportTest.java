@@ -14,6 +14,7 @@ import dev.tenure.core.port.Bucket;
 import dev.tenure.core.storage.head.HeadCommitter;
 import dev.tenure.core.storage.history.BatchRecord;
 import dev.tenure.core.storage.history.BatchStore;
+import dev.tenure.core.storage.history.BlobUploader;
 import dev.tenure.core.storage.history.CreationMark;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
@@ -21,7 +22,6 @@ import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.Manifest;
-import dev.tenure.core.storage.history.ManifestWriter;
 import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.StateSnapshot;
@@ -331,10 +331,12 @@ class IncompleteExportTest extends MessageFixtureTest {
       StoredHead stored = session.readHead(key);
       Head head = stored.head();
       StateSnapshot state = session.readLatestState(new History(key, head.manifest())).snapshot();
-      var writer = new ManifestWriter(session.getStore(), config, key, head);
+      var writer = new BlobUploader(session.getStore(), config, key, head.revision());
       Manifest manifest =
           session.await(
-              callback -> writer.append(List.of(), state, config.inlineBytes(), callback));
+              callback ->
+                  writer.appendRuns(
+                      head.manifest(), List.of(), state, config.inlineBytes(), callback));
       session.writeKey(
           HistoryKeys.getHeadKey(key),
           stored.etag(),

@@ -12,6 +12,7 @@ import dev.tenure.core.object.model.InboxEntry;
 import dev.tenure.core.object.model.OutboxEntry;
 import dev.tenure.core.object.model.SystemKeys;
 import dev.tenure.core.port.Bucket;
+import dev.tenure.core.storage.history.BlobUploader;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeldHeads;
 import dev.tenure.core.storage.history.History;
@@ -218,10 +219,8 @@ abstract class MessageFixtureTest extends BackupFixtureTest {
   private Head purgeHistory(ObjectKey key, Head head) {
     var rewriter =
         new HistoryRewriter(
-            cluster.getStore(),
-            HistoryConfig.createDefault(),
-            key,
-            head.revision(),
+            new BlobUploader(
+                cluster.getStore(), HistoryConfig.createDefault(), key, head.revision()),
             head.manifest());
     return head.advance(
         cluster.read(

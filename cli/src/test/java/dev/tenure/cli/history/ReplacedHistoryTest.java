@@ -12,6 +12,7 @@ import dev.tenure.core.object.model.PurgeMarks;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.storage.history.BatchRecord;
 import dev.tenure.core.storage.history.BatchStore;
+import dev.tenure.core.storage.history.BlobUploader;
 import dev.tenure.core.storage.history.ErasureLimit;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
@@ -20,7 +21,6 @@ import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.core.storage.history.Manifest;
-import dev.tenure.core.storage.history.ManifestWriter;
 import dev.tenure.core.storage.history.Pins;
 import dev.tenure.core.storage.history.RestoreMarks;
 import dev.tenure.core.storage.history.SalvageStore;
@@ -606,11 +606,16 @@ class ReplacedHistoryTest extends MessageFixtureTest {
     try (BucketSession session = openSession("test")) {
       HistoryConfig config = HistoryConfig.createDefault();
       ObjectState state = session.readLatestState(new History(LARGE_KEY, head.manifest()));
-      var writer = new ManifestWriter(session.getStore(), config, LARGE_KEY, head);
+      var writer = new BlobUploader(session.getStore(), config, LARGE_KEY, head.revision());
       Manifest manifest =
           session.await(
               callback ->
-                  writer.append(List.of(), state.snapshot(), config.inlineBytes(), callback));
+                  writer.appendRuns(
+                      head.manifest(),
+                      List.of(),
+                      state.snapshot(),
+                      config.inlineBytes(),
+                      callback));
       return head.advance(manifest, 1);
     }
   }

@@ -11,7 +11,6 @@ import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.storage.history.Fields;
 import dev.tenure.core.storage.history.Head;
-import dev.tenure.core.storage.history.HeadState;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.node.admin.MemberQuery.Answer;
 import dev.tenure.node.common.BlockingTasks;
@@ -74,11 +73,9 @@ public final class ObjectViewCollector {
   private static String describeHead(ObjectKey key, Optional<Found> found) {
     try {
       Head head = found.map(stored -> Head.decode(key, stored.body())).orElse(Head.ABSENT);
-      return switch (head.getState()) {
-        case HeadState.Absent _ -> "The bucket has no object of this name.";
-        case HeadState.Tombstone _ -> "It is deleted.";
-        case HeadState.Live _ -> "The bucket has it through " + head.getLastPosition() + ".";
-      };
+      return head.isLive()
+          ? "The bucket has it through " + head.getLastPosition() + "."
+          : head.isTombstone() ? "It is deleted." : "The bucket has no object of this name.";
     } catch (MalformedDataException e) {
       return "Its head is damaged: " + e.getMessage();
     }

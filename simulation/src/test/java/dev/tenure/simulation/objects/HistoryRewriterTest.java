@@ -5,6 +5,7 @@ import static dev.tenure.simulation.objects.RandomHistory.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.storage.history.BlobUploader;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryPoint;
@@ -164,7 +165,7 @@ class HistoryRewriterTest {
   private static HistoryRewriter createRewriter(RandomHistory model) {
     Head head = model.stored.head();
     return new HistoryRewriter(
-        model.access.store, model.config, KEY, head.revision(), head.manifest());
+        new BlobUploader(model.access.store, model.config, KEY, head.revision()), head.manifest());
   }
 
   private static void replaceManifest(RandomHistory model, Manifest manifest) {

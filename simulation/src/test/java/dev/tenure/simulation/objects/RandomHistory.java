@@ -7,11 +7,11 @@ import dev.tenure.core.storage.head.HeadChange.Amendment;
 import dev.tenure.core.storage.head.HeadCommitter;
 import dev.tenure.core.storage.head.HeadResult;
 import dev.tenure.core.storage.head.HeadResult.Committed;
+import dev.tenure.core.storage.history.BlobUploader;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.core.storage.history.Manifest;
-import dev.tenure.core.storage.history.ManifestWriter;
 import dev.tenure.core.storage.history.RecordBuffer;
 import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.maintenance.HistoryCollector;
@@ -99,8 +99,9 @@ final class RandomHistory {
         head.manifest().isSnapshotDue(buffer.getByteCount(), config) ? state.snapshot() : null;
     return access.await(
         callback ->
-            new ManifestWriter(access.store, config, KEY, head)
-                .append(buffer.getRuns(), snapshot, config.inlineBytes(), callback));
+            new BlobUploader(access.store, config, KEY, head.revision())
+                .appendRuns(
+                    head.manifest(), buffer.getRuns(), snapshot, config.inlineBytes(), callback));
   }
 
   void writeHead(Head head) {

@@ -17,12 +17,12 @@ import dev.tenure.core.object.claim.HostContext;
 import dev.tenure.core.object.claim.ResidentObject;
 import dev.tenure.core.storage.head.LossReporter;
 import dev.tenure.core.storage.head.TrailingClaim;
+import dev.tenure.core.storage.history.BlobUploader;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.Manifest;
-import dev.tenure.core.storage.history.ManifestWriter;
 import dev.tenure.core.storage.history.RecordRun;
 import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.history.Tail;
@@ -277,8 +277,8 @@ public final class Takeover {
   }
 
   private void appendRuns(int inlineBytes, Consumer<Manifest> callback) {
-    new ManifestWriter(store, host.config().history(), objectKey, baseHead.revision(), manifest)
-        .append(runs, null, inlineBytes, callback);
+    new BlobUploader(store, host.config().history(), objectKey, baseHead.revision())
+        .appendRuns(manifest, runs, null, inlineBytes, callback);
   }
 
   /** Uploads what the next head needs, and returns that head: with the tail and with no owner. */

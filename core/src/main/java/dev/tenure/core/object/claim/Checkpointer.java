@@ -9,14 +9,12 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
 import dev.tenure.core.object.model.PurgeRequest;
 import dev.tenure.core.object.residency.RecordSpill;
-import dev.tenure.core.storage.head.HeadChange.InheritedClaim;
 import dev.tenure.core.storage.head.HeadChange.OwnerUpdate;
 import dev.tenure.core.storage.head.HeadCommitter;
 import dev.tenure.core.storage.head.HeadResult;
 import dev.tenure.core.storage.head.HeadResult.Committed;
 import dev.tenure.core.storage.head.OwnedHead;
-import dev.tenure.core.storage.head.TrailingClaim;
-import dev.tenure.core.storage.history.EditUploader;
+import dev.tenure.core.storage.history.BlobUploader;
 import dev.tenure.core.storage.history.ErasureLimit;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.History;
@@ -25,7 +23,6 @@ import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.Manifest;
-import dev.tenure.core.storage.history.ManifestWriter;
 import dev.tenure.core.storage.history.RecordBuffer;
 import dev.tenure.core.storage.history.RecordRun;
 import dev.tenure.core.storage.history.RunSource;
@@ -38,7 +35,6 @@ import dev.tenure.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.UnaryOperator;
@@ -76,17 +72,7 @@ final class Checkpointer {
       UnaryOperator<Head> changeOwner,
       @Nullable Iterator<WriteRecord> edits,
       @Nullable Runnable onUploadWait,
-      boolean precedesRelease) {
-    Request(
-        HistoryStore store,
-        @Nullable StateSnapshot snapshot,
-        int inlineBytes,
-        WakeUpPlan wakeUp,
-        UnaryOperator<Head> changeOwner,
-        @Nullable Iterator<WriteRecord> edits) {
-      this(store, snapshot, inlineBytes, wakeUp, changeOwner, edits, null, false);
-    }
-  }
+      boolean precedesRelease) {}
 
   private final Ownership<?> ownership;
   private final ObjectId objectId;
@@ -144,7 +130,6 @@ final class Checkpointer {
     schemaVersion = Math.max(schemaVersion, record.schemaVersion());
     long offset = owned.appendRecord(encoded);
     encoded.truncateAndShrink(0);
-
     if (firstWakeUpOffset == NO_OFFSET && Tail.needsWakeUp(record)) {
       firstWakeUpOffset = offset;
     }
@@ -173,15 +158,11 @@ final class Checkpointer {
     return getBufferedBytes() > 0 || !getHead().erasureLimit().includes(purgeLimit);
   }
 
-  StoredHead getStoredHead() {
-    return owned.getStored();
-  }
-
   OwnedHead getOwnedHead() {
     return owned;
   }
 
-  private Head getHead() {
+  Head getHead() {
     return owned.getStored().head();
   }
 
@@ -262,36 +243,49 @@ final class Checkpointer {
     owned.startCheckpoint();
     spilledRuns = List.of();
     spilledBytes = 0;
-
     firstWakeUpOffset = NO_OFFSET;
-    int loggedSchemaVersion = schemaVersion;
-    ErasureLimit loggedLimit = purgeLimit;
+    Head base =
+        getHead()
+            .advance(getHead().manifest(), schemaVersion)
+            .raiseErasureLimit(purgeLimit)
+            .withIndexedWakeUp(request.wakeUp().indexedMillis());
+    BlobUploader uploader = createUploader(request.store());
     ObjIntConsumer<Manifest> writeHead =
         (manifest, editSchemaVersion) -> {
-          Head head =
-              getHead()
-                  .advance(manifest, Math.max(loggedSchemaVersion, editSchemaVersion))
-                  .raiseErasureLimit(loggedLimit)
-                  .withIndexedWakeUp(request.wakeUp().indexedMillis());
+          Head head = request.changeOwner().apply(base.withManifest(manifest, editSchemaVersion));
           replaceHead(
-              request.store(),
-              changeOwner(request, head),
-              request.onUploadWait(),
-              request.precedesRelease(),
-              callback);
+              request.store(), head, request.onUploadWait(), request.precedesRelease(), callback);
         };
     Consumer<Manifest> addEdits =
         manifest -> {
           if (request.edits() == null) {
             writeHead.accept(manifest, 0);
           } else {
-            new EditUploader(
-                    request.store(), config, objectKey, getHead().revision(), request.edits())
-                .uploadRecords(manifest, writeHead);
+            uploader.appendRecords(manifest, request.edits(), writeHead);
           }
         };
-    List<RunSource> runs = uploadingRuns;
-    owned.waitForCommit(() -> upload(request, runs, addEdits));
+    owned.waitForCommit(() -> uploadRuns(request, uploader, addEdits));
+  }
+
+  /**
+   * It cuts the history when a snapshot is stored, which bounds the lookups by the bytes written.
+   */
+  private void uploadRuns(Request request, BlobUploader uploader, Consumer<Manifest> callback) {
+    StateSnapshot snapshot = request.snapshot();
+    var uploaded = new Pending<Manifest>();
+    uploader.appendRuns(
+        getHead().manifest(), uploadingRuns, snapshot, request.inlineBytes(), uploaded::complete);
+    Consumer<Manifest> next =
+        snapshot == null
+            ? callback
+            : manifest ->
+                retention.cutHistory(createTrimmer(uploader, manifest), snapshot, callback);
+    if (request.wakeUp().writesEntry()) {
+      ResidentFactory<?> factory = ownership.getHost().factory();
+      factory.writeWakeUp(objectId, request.wakeUp().indexedMillis(), () -> uploaded.await(next));
+    } else {
+      uploaded.await(next);
+    }
   }
 
   /**
@@ -301,7 +295,7 @@ final class Checkpointer {
   void writePurge(PurgeRequest request, Consumer<HistoryResult<Boolean>> callback) {
     HistoryStore store = ownership.getHost().backgroundStore();
     Head head = getHead();
-    createTrimmer(store, head.manifest())
+    createTrimmer(createUploader(store), head.manifest())
         .purgeThrough(
             Math.min(request.sequence(), head.getLastPosition().sequence()),
             HistoryResult.chain(
@@ -320,54 +314,13 @@ final class Checkpointer {
     replaceHead(ownership.getHost().urgentStore(), tombstone, null, false, callback);
   }
 
-  /**
-   * Writes the head and the witness of an inherited epoch (R22). The result is false if another
-   * writer has the head.
-   */
-  void writeClaim(TrailingClaim claim, Consumer<Boolean> callback) {
-    new HeadCommitter(ownership.getHost().backgroundStore(), objectKey)
-        .commit(
-            new InheritedClaim(owned, claim),
-            result -> callback.accept(result instanceof Committed));
+  private BlobUploader createUploader(HistoryStore store) {
+    return new BlobUploader(store, config, objectKey, getHead().revision());
   }
 
-  private Head changeOwner(Request request, Head head) {
-    Head changed = request.changeOwner().apply(head);
-    return Objects.equals(changed.owner(), head.owner())
-        ? changed
-        : changed.resetTakeoversIfAhead(ownership.getHost().scheduler().getWallMillis());
-  }
-
-  private void upload(Request request, List<RunSource> runs, Consumer<Manifest> callback) {
-    HostContext<?> host = ownership.getHost();
-    var uploaded = new Pending<Manifest>();
-    new ManifestWriter(request.store(), config, objectKey, getHead())
-        .append(runs, request.snapshot(), request.inlineBytes(), uploaded::complete);
-    Runnable next = () -> uploaded.await(manifest -> applyRetention(request, manifest, callback));
-    if (!request.wakeUp().writesEntry()) {
-      next.run();
-    } else {
-      host.factory().writeWakeUp(objectId, request.wakeUp().indexedMillis(), next);
-    }
-  }
-
-  /** Cuts the history when a snapshot is stored, which bounds the lookups by the bytes written. */
-  private void applyRetention(Request request, Manifest manifest, Consumer<Manifest> callback) {
-    if (request.snapshot() == null) {
-      callback.accept(manifest);
-    } else {
-      retention.cutHistory(createTrimmer(request.store(), manifest), request.snapshot(), callback);
-    }
-  }
-
-  private HistoryTrimmer createTrimmer(HistoryStore store, Manifest manifest) {
-    return new HistoryTrimmer(
-        ownership.getHost(),
-        store,
-        objectId,
-        getHead().revision(),
-        new History(objectKey, manifest),
-        historyPurpose);
+  private HistoryTrimmer createTrimmer(BlobUploader uploader, Manifest manifest) {
+    var history = new History(objectKey, manifest);
+    return new HistoryTrimmer(ownership.getHost(), uploader, objectId, history, historyPurpose);
   }
 
   private void replaceHead(

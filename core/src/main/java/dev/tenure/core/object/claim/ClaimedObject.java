@@ -526,7 +526,7 @@ public final class ClaimedObject<R extends ResidentObject>
 
   @Override
   public Head getHead() {
-    return checkpointer.getStoredHead().head();
+    return checkpointer.getHead();
   }
 
   /** Whether a checkpoint has started since {@code head} was confirmed. */
@@ -681,7 +681,8 @@ public final class ClaimedObject<R extends ResidentObject>
     transitionTo(Phase.ENDED);
     residency.release();
     ownership.removeObject(this);
-    ending.complete(new Ending(Optional.of(checkpointer.getStoredHead()).filter(_ -> isWritten)));
+    ending.complete(
+        new Ending(Optional.of(checkpointer.getOwnedHead().getStored()).filter(_ -> isWritten)));
   }
 
   private void transitionTo(Phase next) {

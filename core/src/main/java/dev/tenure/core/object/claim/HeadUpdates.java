@@ -7,6 +7,9 @@ import dev.tenure.core.model.Pending;
 import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.object.model.PurgeMarks;
 import dev.tenure.core.object.model.PurgeRequest;
+import dev.tenure.core.storage.head.HeadChange.InheritedClaim;
+import dev.tenure.core.storage.head.HeadCommitter;
+import dev.tenure.core.storage.head.HeadResult.Committed;
 import dev.tenure.core.storage.head.TrailingClaim;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeldHeads;
@@ -45,7 +48,6 @@ final class HeadUpdates {
 
   private final ClaimedObject<?> object;
   private final Checkpointer checkpointer;
-
   private final HostContext<?> host;
   private final TaskLimiter queue = new TaskLimiter(1);
   private long requestedWakeUpMillis = ResidentObject.NO_WAKE_UP;
@@ -63,7 +65,6 @@ final class HeadUpdates {
       Checkpointer checkpointer,
       Ownership<?> ownership,
       @Nullable TrailingClaim claim) {
-
     this.claim = claim;
     if (claim == null) {
       isClaimed.complete(true);
@@ -87,19 +88,16 @@ final class HeadUpdates {
   }
 
   private void writeClaim(TrailingClaim started, Runnable onEnded) {
+    Consumer<Boolean> onResolved =
+        isWritten -> {
+          isClaimed.complete(isWritten);
+          onEnded.run();
+        };
+    Consumer<Boolean> callback = handleOutcome("trailing_claim", onResolved);
+    var change = new InheritedClaim(checkpointer.getOwnedHead(), started);
+    var committer = new HeadCommitter(host.backgroundStore(), object.getKey());
     Runnable write =
-        () ->
-            checkpointer.writeClaim(
-                started,
-                isWritten -> {
-                  if (isWritten) {
-                    host.recordEvent("trailing_claim");
-                  } else {
-                    handleFenced();
-                  }
-                  isClaimed.complete(isWritten);
-                  onEnded.run();
-                });
+        () -> committer.commit(change, result -> callback.accept(result instanceof Committed));
     if (started.needsWakeUp()) {
       host.factory().writeWakeUp(object.getId(), started.timeMillis(), write);
     } else {
@@ -155,6 +153,12 @@ final class HeadUpdates {
                 onEnded.run();
                 callback.accept(isWritten);
               };
+          Consumer<Optional<StateSnapshot>> write =
+              snapshot -> {
+                Runnable release = object.getMemory().retainSnapshot(snapshot);
+                Consumer<Boolean> onDone = finish.andThen(_ -> release.run());
+                writeCheckpoint(snapshot, firedMillis, isForced, onUploadWait, onDone);
+              };
           if (firedMillis != ResidentObject.NO_WAKE_UP
               && object.isRunning()
               && checkpointer.isWakeUpInTail()) {
@@ -162,18 +166,9 @@ final class HeadUpdates {
             host.recordEvent("wake_up_left_to_log");
             finish.accept(true);
           } else if (checkpointer.isSnapshotDue()) {
-            object.captureSnapshot(
-                snapshot -> {
-                  Runnable release = object.getMemory().retainSnapshot(snapshot);
-                  writeCheckpoint(
-                      snapshot,
-                      firedMillis,
-                      isForced,
-                      onUploadWait,
-                      finish.andThen(_ -> release.run()));
-                });
+            object.captureSnapshot(write);
           } else {
-            writeCheckpoint(Optional.empty(), firedMillis, isForced, onUploadWait, finish);
+            write.accept(Optional.empty());
           }
         });
   }
@@ -195,8 +190,10 @@ final class HeadUpdates {
                 edits == null && checkpointer.isSnapshotDue() ? last : null,
                 host.config().history().inlineBytes(),
                 planWakeUp(ResidentObject.NO_WAKE_UP),
-                Head::withoutOwner,
-                edits));
+                head -> head.withoutOwner().resetTakeoversIfAhead(host.scheduler().getWallMillis()),
+                edits,
+                null,
+                false));
   }
 
   /**
@@ -204,16 +201,20 @@ final class HeadUpdates {
    * wait, so the uploads are left to the target.
    */
   void writeTransfer(IncarnationId target, @Nullable StateSnapshot last) {
-    submitRelease(
-        last,
-        () ->
-            new Checkpointer.Request(
-                host.urgentStore(),
-                null,
-                host.config().history().claimInlineBytes(),
-                planWakeUp(ResidentObject.NO_WAKE_UP),
-                head -> head.withNewEpoch(object.getId(), target, host.scheduler().getWallMillis()),
-                null));
+    UnaryOperator<Head> transfer =
+        head -> {
+          long nowMillis = host.scheduler().getWallMillis();
+          return head.withNewEpoch(object.getId(), target, nowMillis)
+              .resetTakeoversIfAhead(nowMillis);
+        };
+    submitRelease(last, () -> createUrgentRequest(transfer));
+  }
+
+  private Checkpointer.Request createUrgentRequest(UnaryOperator<Head> changeOwner) {
+    int inlineBytes = host.config().history().claimInlineBytes();
+    WakeUpPlan wakeUp = planWakeUp(ResidentObject.NO_WAKE_UP);
+    return new Checkpointer.Request(
+        host.urgentStore(), null, inlineBytes, wakeUp, changeOwner, null, null, false);
   }
 
   private void submitRelease(
@@ -352,13 +353,7 @@ final class HeadUpdates {
       return;
     }
     checkpointer.writeCheckpoint(
-        new Checkpointer.Request(
-            host.urgentStore(),
-            null,
-            host.config().history().claimInlineBytes(),
-            planWakeUp(ResidentObject.NO_WAKE_UP),
-            UnaryOperator.identity(),
-            null),
+        createUrgentRequest(UnaryOperator.identity()),
         isWritten -> {
           if (isWritten) {
             onWritten.run();
@@ -419,14 +414,18 @@ final class HeadUpdates {
             null,
             onUploadWait,
             isForced),
-        isWritten -> {
-          if (isWritten) {
-            host.recordEvent(snapshot.isPresent() ? "checkpoint_with_snapshot" : "checkpoint");
-          } else {
-            handleFenced();
-          }
-          callback.accept(isWritten);
-        });
+        handleOutcome(snapshot.isPresent() ? "checkpoint_with_snapshot" : "checkpoint", callback));
+  }
+
+  private Consumer<Boolean> handleOutcome(String eventName, Consumer<Boolean> callback) {
+    return isWritten -> {
+      if (isWritten) {
+        host.recordEvent(eventName);
+      } else {
+        handleFenced();
+      }
+      callback.accept(isWritten);
+    };
   }
 
   /**
@@ -459,7 +458,7 @@ final class HeadUpdates {
 
   private void handleReleased(boolean isWritten, @Nullable StateSnapshot last) {
     host.recordEvent(isWritten ? "object_released" : "release_replaced");
-    if (last != null && !checkpointer.getStoredHead().head().manifest().index().isEmpty()) {
+    if (last != null && !checkpointer.getHead().manifest().index().isEmpty()) {
       host.images().writeImage(object.getHistory(), last);
     }
     object.end(isWritten);

@@ -3,12 +3,12 @@ package dev.tenure.core.object.claim;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.storage.history.BlobUploader;
 import dev.tenure.core.storage.history.HeldHeads;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.history.HistoryRewriter;
-import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.Manifest;
 import dev.tenure.core.storage.history.SnapshotRef;
 import dev.tenure.core.storage.maintenance.ExpiredSnapshotSearch;
@@ -22,36 +22,27 @@ import java.util.function.Consumer;
  * Prepares the shorter manifest of an owner's next head: for a retention, or for a purge.
  *
  * <p>Thread: the event loop.
- *
- * @param baseRevision the revision of the head that is to be replaced
  */
 record HistoryTrimmer(
     HostContext<?> host,
-    HistoryStore store,
+    BlobUploader uploader,
     ObjectId objectId,
-    long baseRevision,
     History history,
     MemoryPurpose purpose) {
-  /**
-   * Cuts at an existing snapshot. After any failure, or under a hold (R20), nothing is cut this
-   * time.
-   */
+  /** Cuts at an existing snapshot, unless anything fails or there is a hold (R20). */
   void findRetentionCut(Duration retention, Consumer<Manifest> callback) {
     Manifest manifest = history.manifest();
-    new ExpiredSnapshotSearch(store, history, retention)
-        .findSnapshot(
-            result -> {
-              if (result instanceof Success<Optional<SnapshotRef>>(Optional<SnapshotRef> cut)
-                  && cut.isPresent()) {
-                new HeldHeads(store)
-                    .listHolds(
-                        holdIds ->
-                            callback.accept(
-                                holdIds.isEmpty() ? manifest.cutAt(cut.get()) : manifest));
-              } else {
-                callback.accept(manifest);
-              }
-            });
+    Consumer<HistoryResult<Optional<SnapshotRef>>> onResult =
+        result -> {
+          if (result instanceof Success<Optional<SnapshotRef>>(var cut) && cut.isPresent()) {
+            new HeldHeads(uploader.store())
+                .listHolds(
+                    ids -> callback.accept(ids.isEmpty() ? manifest.cutAt(cut.get()) : manifest));
+          } else {
+            callback.accept(manifest);
+          }
+        };
+    new ExpiredSnapshotSearch(uploader.store(), history, retention).findSnapshot(onResult);
   }
 
   void keepPins(
@@ -67,9 +58,7 @@ record HistoryTrimmer(
       BiConsumer<HistoryRewriter, Consumer<HistoryResult<Manifest>>> operation,
       Consumer<HistoryResult<Manifest>> callback) {
     var memory = host.createLoadMemory(objectId, purpose);
-    var rewriter =
-        new HistoryRewriter(
-            store, host.config().history(), history.objectKey(), baseRevision, history.manifest());
+    var rewriter = new HistoryRewriter(uploader, history.manifest());
     rewriter.setStateReader((point, next) -> memory.buildStateAt(history, point, next));
     operation.accept(
         rewriter,

@@ -11,7 +11,6 @@ import dev.tenure.core.port.PeerNetwork;
 import dev.tenure.core.storage.head.HeadChange.Amendment;
 import dev.tenure.core.storage.head.HeadCommitter;
 import dev.tenure.core.storage.history.Head;
-import dev.tenure.core.storage.history.HeadState;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.HistoryResult;
@@ -138,7 +137,7 @@ public final class ObjectEraser {
   /** In a versioned bucket, earlier heads hold inline records, and earlier witnesses the name. */
   private static void eraseEarlierHeads(
       HostContext<?> host, ObjectKey objectKey, Head head, Runnable onDone) {
-    if (head.getState() instanceof HeadState.Absent) {
+    if (head.revision() == Head.ABSENT.revision()) {
       onDone.run();
       return;
     }

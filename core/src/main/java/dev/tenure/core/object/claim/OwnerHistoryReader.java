@@ -46,7 +46,8 @@ record OwnerHistoryReader(
         result -> {
           if (result instanceof Failure<Position> failure
               && failure.cause() == HistoryResult.Cause.EXPIRED) {
-            callback.accept(new Success<>(getHead().getLineage().judgeExpiredPosition(position)));
+            callback.accept(
+                new Success<>(checkpointer.getHead().getLineage().judgeExpiredPosition(position)));
           } else {
             callback.accept(result);
           }
@@ -56,7 +57,8 @@ record OwnerHistoryReader(
   void selectLostWrites(List<WriteRecord> salvaged, Consumer<HistoryResult<LostWrites>> callback) {
     read(
         (history, next) ->
-            LostWrites.select(createReader(), history, getHead().claim(), salvaged, next),
+            LostWrites.select(
+                createReader(), history, checkpointer.getHead().claim(), salvaged, next),
         callback);
   }
 
@@ -169,7 +171,7 @@ record OwnerHistoryReader(
   }
 
   private <T> void checkClaim(HistoryResult<T> result, Consumer<HistoryResult<T>> callback) {
-    Head claimed = getHead();
+    Head claimed = checkpointer.getHead();
     ownership
         .getHost()
         .urgentStore()
@@ -197,7 +199,7 @@ record OwnerHistoryReader(
 
   /** Work that waited for the bucket can start a read after this claim has written a tombstone. */
   private <T> boolean failIfDeleted(Consumer<HistoryResult<T>> callback) {
-    boolean isDeleted = getHead().isTombstone();
+    boolean isDeleted = checkpointer.getHead().isTombstone();
     if (isDeleted) {
       callback.accept(new Failure<>(HistoryResult.Cause.MOVED, "the object has been deleted"));
     }
@@ -205,19 +207,19 @@ record OwnerHistoryReader(
   }
 
   private ObjectId getObjectId() {
-    return Objects.requireNonNull(getHead().id());
+    return Objects.requireNonNull(checkpointer.getHead().id());
   }
 
   private <T> void read(
       BiConsumer<History, Consumer<HistoryResult<T>>> operation,
       Consumer<HistoryResult<T>> callback) {
-    long revision = getHead().revision();
+    long revision = checkpointer.getHead().revision();
     operation.accept(
         checkpointer.getHistory(),
         result -> {
           Runnable finish =
               () -> {
-                if (result instanceof Failure<T> && revision != getHead().revision()) {
+                if (result instanceof Failure<T> && revision != checkpointer.getHead().revision()) {
                   read(operation, callback);
                 } else {
                   checkDamage(result, callback);
@@ -229,10 +231,6 @@ record OwnerHistoryReader(
             finish.run();
           }
         });
-  }
-
-  private Head getHead() {
-    return checkpointer.getStoredHead().head();
   }
 
   private HistoryReader createReader() {

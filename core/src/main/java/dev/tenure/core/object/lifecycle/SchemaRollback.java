@@ -13,7 +13,7 @@ import dev.tenure.core.object.directory.TailResolver;
 import dev.tenure.core.storage.head.HeadChange.Continuation;
 import dev.tenure.core.storage.head.HeadCommitter;
 import dev.tenure.core.storage.head.HeadResult.Committed;
-import dev.tenure.core.storage.history.EditUploader;
+import dev.tenure.core.storage.history.BlobUploader;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadStatus;
 import dev.tenure.core.storage.history.History;
@@ -23,6 +23,7 @@ import dev.tenure.core.storage.history.HistoryResult.Cause;
 import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.history.LifecycleMarks;
+import dev.tenure.core.storage.history.Manifest;
 import dev.tenure.core.storage.history.RestoreNotices;
 import dev.tenure.core.storage.state.Deduplication;
 import dev.tenure.core.storage.state.ObjectState;
@@ -30,6 +31,7 @@ import dev.tenure.core.storage.state.StateSnapshot;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Restores an object whose schema version no node runs. It needs no activation: one CAS adds the
@@ -149,32 +151,26 @@ public record SchemaRollback(
 
   private void uploadEdit(Head base, RestoreEdit edit, long lastRecordMillis, Runnable onUploaded) {
     long nowMillis = host.scheduler().getWallMillis();
+    long timeMillis = Deduplication.selectRecordMillis(lastRecordMillis, nowMillis);
     Head head = base.withNewEpoch(id, null, nowMillis);
+    long revision = status.stored().head().revision();
+    var uploader =
+        new BlobUploader(host.urgentStore(), host.config().history(), getKey(), revision);
+    ObjIntConsumer<Manifest> onManifest =
+        (manifest, version) -> {
+          onUploaded.run();
+          Runnable write = () -> writeHead(head.withRestore(manifest, version));
+          if (edit.needsWakeUp()) {
+            host.factory().writeWakeUp(id, nowMillis, write);
+          } else {
+            write.run();
+          }
+        };
+    StateSnapshot empty = StateSnapshot.createEmpty(base.getLastPosition());
     host.scheduler()
         .runInBackground(
-            () ->
-                edit.createRecords(
-                    StateSnapshot.createEmpty(base.getLastPosition()),
-                    head.epoch(),
-                    Deduplication.selectRecordMillis(lastRecordMillis, nowMillis)),
-            records ->
-                new EditUploader(
-                        host.urgentStore(),
-                        host.config().history(),
-                        getKey(),
-                        status.stored().head().revision(),
-                        records)
-                    .uploadRecords(
-                        base.manifest(),
-                        (manifest, version) -> {
-                          onUploaded.run();
-                          Runnable write = () -> writeHead(head.withRestore(manifest, version));
-                          if (edit.needsWakeUp()) {
-                            host.factory().writeWakeUp(id, nowMillis, write);
-                          } else {
-                            write.run();
-                          }
-                        }));
+            () -> edit.createRecords(empty, head.epoch(), timeMillis),
+            records -> uploader.appendRecords(base.manifest(), records, onManifest));
   }
 
   private void writeHead(Head head) {

@@ -13,12 +13,12 @@ import dev.tenure.core.storage.head.HeadChange.OwnerUpdate;
 import dev.tenure.core.storage.head.HeadResult.Committed;
 import dev.tenure.core.storage.head.HeadResult.Replaced;
 import dev.tenure.core.storage.head.HeadResult.Unconfirmed;
+import dev.tenure.core.storage.history.BlobUploader;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.history.HistoryStore;
-import dev.tenure.core.storage.history.ManifestWriter;
 import dev.tenure.core.storage.history.StoredHead;
 import java.util.List;
 import java.util.Objects;
@@ -227,11 +227,10 @@ public record HeadCommitter(HistoryStore store, ObjectKey objectKey) {
       store.getBucket().expediteBackground();
     }
     // A long tail in the head would burden each of its readers, and be uploaded again as a chunk.
-    new ManifestWriter(store, config, objectKey, claim.base().head().revision(), claim.manifest())
-        .append(
+    new BlobUploader(store, config, objectKey, claim.base().head().revision())
+        .appendRuns(
+            claim.manifest(),
             List.of(),
-            null,
-            config.inlineBytes(),
             manifest ->
                 createHeadWriter()
                     .writeAsOwner(

@@ -1,10 +1,8 @@
 package dev.tenure.core.storage.head;
 
-import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.InvariantViolationException;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.Head;
-import dev.tenure.core.storage.history.HeadState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,14 +42,12 @@ final class HeadTransitions {
       return "the erasure limit must not fall";
     } else if (before.creation() != null && after.creation() == null) {
       return "the creation mark must not be removed";
+    } else if (after.id() == null) {
+      return findTombstoneViolation(after);
     }
-    return switch (after.getState()) {
-      case HeadState.Absent _ -> "a head must not be removed";
-      case HeadState.Live(ObjectId id) when !ObjectKey.of(id).equals(objectKey) ->
-          "the name must match the key";
-      case HeadState.Live _ -> findLiveViolation(before, after);
-      case HeadState.Tombstone _ -> findTombstoneViolation(after);
-    };
+    return ObjectKey.of(after.id()).equals(objectKey)
+        ? findLiveViolation(before, after)
+        : "the name must match the key";
   }
 
   private static @Nullable String findLiveViolation(Head before, Head after) {
@@ -77,9 +73,9 @@ final class HeadTransitions {
   }
 
   private static String describeHead(Head head) {
-    return "state=%s, revision=%d, epoch=%d, owner=%s, lastPosition=%s, erasureLimit=%s, batchId=%s"
+    return "id=%s, revision=%d, epoch=%d, owner=%s, lastPosition=%s, erasureLimit=%s, batchId=%s"
         .formatted(
-            head.getState(),
+            head.id(),
             head.revision(),
             head.epoch(),
             head.owner(),

@@ -77,64 +77,36 @@ public record Claim(
   }
 
   Claim raiseEpoch(@Nullable IncarnationId newOwner, long minEpoch) {
-    long newEpoch = Math.max(epoch + 1, minEpoch);
-    return new Claim(
-        newOwner, newEpoch, baseEpoch, losses, takeovers, indexedWakeUpMillis, appliedWork);
+    return withOwner(newOwner, Math.max(epoch + 1, minEpoch), takeovers);
   }
 
   Claim skipEpochsThrough(long lastEpoch) {
-    return new Claim(
-        owner,
-        Math.max(epoch, lastEpoch),
-        Math.max(baseEpoch, lastEpoch),
-        losses,
-        takeovers,
-        indexedWakeUpMillis,
-        appliedWork);
+    return withOwner(owner, Math.max(epoch, lastEpoch), takeovers)
+        .withBaseEpoch(Math.max(baseEpoch, lastEpoch));
   }
 
   public Claim withBaseEpoch(long newBaseEpoch) {
+    long newEpoch = Math.max(epoch, newBaseEpoch);
     return new Claim(
-        owner,
-        Math.max(epoch, newBaseEpoch),
-        newBaseEpoch,
-        losses,
-        takeovers,
-        indexedWakeUpMillis,
-        appliedWork);
+        owner, newEpoch, newBaseEpoch, losses, takeovers, indexedWakeUpMillis, appliedWork);
   }
 
   Claim release() {
-    return new Claim(null, epoch, baseEpoch, losses, takeovers, indexedWakeUpMillis, appliedWork);
+    return withOwner(null, epoch, takeovers);
   }
 
   Claim resetTakeoversIfAhead(long nowMillis) {
-    return new Claim(
-        owner,
-        epoch,
-        baseEpoch,
-        losses,
-        takeovers.resetIfAhead(nowMillis),
-        indexedWakeUpMillis,
-        appliedWork);
+    return withOwner(owner, epoch, takeovers.resetIfAhead(nowMillis));
   }
 
   Claim takeOver(long nowMillis) {
-    return new Claim(
-        null,
-        epoch,
-        baseEpoch,
-        losses,
-        takeovers.add(nowMillis, epoch),
-        indexedWakeUpMillis,
-        appliedWork);
+    return withOwner(null, epoch, takeovers.add(nowMillis, epoch));
   }
 
   Claim addLoss(Position survivingPosition) {
     var all = new ArrayList<>(losses);
     all.add(new LossEntry(requireNonNull(owner), epoch, survivingPosition));
-    return new Claim(
-        owner, epoch, baseEpoch, List.copyOf(all), takeovers, indexedWakeUpMillis, appliedWork);
+    return withLosses(List.copyOf(all));
   }
 
   /**
@@ -142,14 +114,8 @@ public record Claim(
    * lost.
    */
   Claim forkAt(Position survivingPosition, long lastEpoch, UUID clusterId) {
-    return new Claim(
-            new IncarnationId(clusterId),
-            Math.max(epoch, lastEpoch),
-            baseEpoch,
-            losses,
-            Takeovers.NONE,
-            Long.MAX_VALUE,
-            appliedWork)
+    return withOwner(new IncarnationId(clusterId), Math.max(epoch, lastEpoch), Takeovers.NONE)
+        .withIndexedWakeUp(Long.MAX_VALUE)
         .addLoss(survivingPosition)
         .release();
   }
@@ -168,5 +134,10 @@ public record Claim(
 
   Claim delete() {
     return new Claim(null, epoch, epoch, List.of(), Takeovers.NONE, Long.MAX_VALUE, appliedWork);
+  }
+
+  private Claim withOwner(@Nullable IncarnationId newOwner, long newEpoch, Takeovers recent) {
+    return new Claim(
+        newOwner, newEpoch, baseEpoch, losses, recent, indexedWakeUpMillis, appliedWork);
   }
 }

@@ -50,19 +50,13 @@ public record Head(
         null);
   }
 
-  public HeadState getState() {
-    if (id != null) {
-      return new HeadState.Live(id);
-    }
-    return revision == 0 ? new HeadState.Absent() : new HeadState.Tombstone();
-  }
-
+  /** Whether an object has the name. It may have no write yet. */
   public boolean isLive() {
-    return getState() instanceof HeadState.Live;
+    return id != null;
   }
 
   public boolean isTombstone() {
-    return getState() instanceof HeadState.Tombstone;
+    return id == null && revision > 0;
   }
 
   public @Nullable IncarnationId owner() {
@@ -98,38 +92,23 @@ public record Head(
 
   /** Returns the next revision, which holds {@code newManifest} and has the same claim. */
   public Head advance(Manifest newManifest, int addedSchemaVersion) {
-    return new Head(
-        revision + 1,
-        id,
-        claim,
-        Math.max(schemaVersion, addedSchemaVersion),
-        newManifest,
-        erasureLimit,
-        creation);
+    return advancePast(revision).withManifest(newManifest, addedSchemaVersion);
+  }
+
+  public Head withManifest(Manifest newManifest, int addedSchemaVersion) {
+    return withRestore(newManifest, Math.max(schemaVersion, addedSchemaVersion));
   }
 
   /** Returns an equal head above {@code blobRevision}, for which blobs up to that are garbage. */
   public Head advancePast(long blobRevision) {
-    return new Head(
-        Math.max(revision, blobRevision) + 1,
-        id,
-        claim,
-        schemaVersion,
-        manifest,
-        erasureLimit,
-        creation);
+    long next = Math.max(revision, blobRevision) + 1;
+    return new Head(next, id, claim, schemaVersion, manifest, erasureLimit, creation);
   }
 
   /** Returns the next revision, which erases every epoch so far. */
   public Head createTombstone() {
-    return new Head(
-        revision + 1,
-        null,
-        claim.delete(),
-        0,
-        Manifest.EMPTY,
-        erasureLimit.mergeWith(ErasureLimit.ofDeletion(epoch())),
-        creation);
+    ErasureLimit limit = erasureLimit.mergeWith(ErasureLimit.ofDeletion(epoch()));
+    return new Head(revision + 1, null, claim.delete(), 0, Manifest.EMPTY, limit, creation);
   }
 
   /**
@@ -140,14 +119,8 @@ public record Head(
    *     journal/decisions/lost-bucket-data.md.
    */
   public Head withNewEpoch(ObjectId objectId, @Nullable IncarnationId newOwner, long minEpoch) {
-    return new Head(
-        revision,
-        objectId,
-        claim.raiseEpoch(newOwner, minEpoch),
-        schemaVersion,
-        manifest,
-        erasureLimit,
-        creation);
+    Claim raised = claim.raiseEpoch(newOwner, minEpoch);
+    return new Head(revision, objectId, raised, schemaVersion, manifest, erasureLimit, creation);
   }
 
   /**
@@ -159,14 +132,8 @@ public record Head(
         exported.sequence() == 0
             ? null
             : SnapshotRef.createEmpty(new Position(exported.epoch() + 1, exported.sequence()));
-    return new Head(
-        revision,
-        id,
-        claim.skipEpochsThrough(exported.epoch()),
-        0,
-        Manifest.createStartingAt(start),
-        erasureLimit,
-        creation);
+    return withClaim(claim.skipEpochsThrough(exported.epoch()))
+        .withRestore(Manifest.createStartingAt(start), 0);
   }
 
   /** Amends this revision with a history whose last state has {@code restoredVersion}. */
@@ -230,22 +197,13 @@ public record Head(
       Verdict verdict,
       long nowMillis,
       Succession.HeirLog heirLog) {
-    Head ended =
-        new Head(
-                revision,
-                id,
-                claim,
-                Math.max(schemaVersion, tailSchemaVersion),
-                withTail,
-                erasureLimit,
-                creation)
-            .withoutClosedOwner(verdict, nowMillis);
+    Head ended = withManifest(withTail, tailSchemaVersion).withoutClosedOwner(verdict, nowMillis);
     return ended.withClaim(ended.claim.raiseEpoch(heirLog.incarnation(), heirLog.epoch()));
   }
 
   /** Returns the head that a backup holds: this revision without an owner, and with its tail. */
   public Head createBackupCopy(Manifest withTail) {
-    return new Head(revision, id, claim.release(), schemaVersion, withTail, erasureLimit, creation);
+    return withoutOwner().withManifest(withTail, 0);
   }
 
   /**

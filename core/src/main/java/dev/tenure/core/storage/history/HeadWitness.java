@@ -204,35 +204,27 @@ public record HeadWitness(
 
   /** Adds the name, which a node that searches for the object needs. */
   public HeadWitness withId(ObjectId objectId) {
-    return new HeadWitness(
-        Math.max(DAMAGED.epoch, epoch),
-        lastPosition,
-        owner,
-        baseEpoch,
-        erasureLimit,
-        objectId,
-        epochs,
-        losses,
-        minRevision,
-        appliedWorkDigest,
-        false,
-        firstRevision);
+    return withSearchResult(objectId, baseEpoch, false);
   }
 
   /** Returns the witness of an object that no node runs. It is never {@link #isUnknown}. */
   public HeadWitness markOwnerless(ObjectId objectId) {
+    return withSearchResult(objectId, isUnknown() ? 0 : baseEpoch, true);
+  }
+
+  private HeadWitness withSearchResult(ObjectId objectId, long newBaseEpoch, boolean hasNoOwner) {
     return new HeadWitness(
-        isUnknown() ? DAMAGED.epoch : epoch,
+        Math.max(DAMAGED.epoch, epoch),
         lastPosition,
-        null,
-        isUnknown() ? 0 : baseEpoch,
+        hasNoOwner ? null : owner,
+        newBaseEpoch,
         erasureLimit,
         objectId,
         epochs,
         losses,
         minRevision,
         appliedWorkDigest,
-        true,
+        hasNoOwner,
         firstRevision);
   }
 

@@ -1,10 +1,8 @@
 package dev.tenure.core.storage.history;
 
 import static dev.tenure.core.storage.history.HistoryResult.chain;
-import static java.util.Objects.requireNonNull;
 
 import dev.tenure.api.Position;
-import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.HistoryResult.Cause;
 import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
@@ -34,11 +32,11 @@ public final class HistoryRewriter {
   private static final long NO_REPLIES = 0;
 
   private final HistoryStore store;
-  private final HistoryConfig config;
+  private final BlobUploader uploader;
   private final HistoryReader reader;
   private final History history;
   private final Manifest manifest;
-  private final long baseRevision;
+
   private BiConsumer<HistoryPoint, Consumer<HistoryResult<ObjectState>>> stateReader;
 
   /** The records on both sides of one sequence. The runs are the parts of the one that held it. */
@@ -49,19 +47,12 @@ public final class HistoryRewriter {
       List<IndexEntry> laterChunks,
       @Nullable SnapshotRef base) {}
 
-  /** Prepares one attempt to replace the head with {@code baseRevision}. */
-  public HistoryRewriter(
-      HistoryStore store,
-      HistoryConfig config,
-      ObjectKey objectKey,
-      long baseRevision,
-      Manifest manifest) {
-    this.store = store;
-    this.config = config;
+  public HistoryRewriter(BlobUploader uploader, Manifest manifest) {
+    this.uploader = uploader;
+    this.store = uploader.store();
     this.reader = new HistoryReader(store);
-    this.history = new History(objectKey, manifest);
+    this.history = new History(uploader.objectKey(), manifest);
     this.manifest = manifest;
-    this.baseRevision = baseRevision;
     this.stateReader = (point, callback) -> reader.readState(history, point, callback);
   }
 
@@ -77,7 +68,7 @@ public final class HistoryRewriter {
   /** Removes the records after {@code sequence}, which is not before the start of the history. */
   public void truncateAfter(long sequence, Consumer<HistoryResult<Manifest>> callback) {
     if (sequence == manifest.getLast().sequence()) {
-      storeLayout(manifest, config.inlineBytes(), stored -> callback.accept(new Success<>(stored)));
+      storeLayout(manifest, callback);
       return;
     }
     splitAfter(
@@ -96,10 +87,7 @@ public final class HistoryRewriter {
                       split.earlierRun(),
                       manifest.epochs().truncateAfter(sequence),
                       manifest.pinned());
-              storeLayout(
-                  truncated,
-                  config.inlineBytes(),
-                  stored -> callback.accept(new Success<>(stored)));
+              storeLayout(truncated, callback);
             }));
   }
 
@@ -154,14 +142,7 @@ public final class HistoryRewriter {
                     .sorted()
                     .iterator(),
                 purgedSequence,
-                chain(
-                    callback,
-                    minSequence ->
-                        continueFrom(
-                            cut,
-                            split,
-                            minSequence,
-                            stored -> callback.accept(new Success<>(stored))))));
+                chain(callback, minSequence -> continueFrom(cut, split, minSequence, callback))));
   }
 
   /**
@@ -269,21 +250,17 @@ public final class HistoryRewriter {
                                 StoredReplies.copyWithoutContent(state.snapshot(), purgedSequence),
                             next))),
         callback,
-        (prefix, state) ->
-            createWriter(Manifest.createFragment(RecordRun.createEmpty(prefix.last())))
-                .append(
-                    List.of(),
-                    state,
-                    0,
-                    stored -> callback.accept(new Success<>(requireNonNull(stored.snapshot())))));
+        (prefix, state) -> uploader.storeSnapshot(prefix.last(), state, callback));
   }
 
   /** Keeps the snapshots whose layers are all at or after {@code minSequence}. */
   private void continueFrom(
-      SnapshotRef cut, Split split, long minSequence, Consumer<Manifest> callback) {
+      SnapshotRef cut, Split split, long minSequence, Consumer<HistoryResult<Manifest>> callback) {
     boolean splitsInlineRun = cut.mark().sequence() >= manifest.inline().previous().sequence();
-    storeLayout(
+    uploader.appendRuns(
         Manifest.createFragment(split.laterRun()),
+        List.of(),
+        null,
         splitsInlineRun ? Integer.MAX_VALUE : 0,
         fragment -> {
           List<IndexEntry> index =
@@ -301,7 +278,6 @@ public final class HistoryRewriter {
                   inline,
                   manifest.epochs(),
                   List.of()),
-              config.inlineBytes(),
               callback);
         });
   }
@@ -356,14 +332,8 @@ public final class HistoryRewriter {
             }));
   }
 
-  /**
-   * Moves more than {@code inlineBytes} of inline records into a chunk, and full levels into pages.
-   */
-  private void storeLayout(Manifest flat, int inlineBytes, Consumer<Manifest> callback) {
-    createWriter(flat).append(List.of(), null, inlineBytes, callback);
-  }
-
-  private ManifestWriter createWriter(Manifest base) {
-    return new ManifestWriter(store, config, history.objectKey(), baseRevision, base);
+  /** Moves excess inline records into a chunk, and full levels into pages. */
+  private void storeLayout(Manifest flat, Consumer<HistoryResult<Manifest>> callback) {
+    uploader.appendRuns(flat, List.of(), stored -> callback.accept(new Success<>(stored)));
   }
 }

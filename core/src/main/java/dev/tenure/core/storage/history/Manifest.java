@@ -53,6 +53,10 @@ public record Manifest(
     return inline.last();
   }
 
+  public Manifest withEpochs(EpochTable table) {
+    return new Manifest(cut, index, snapshot, permanentSnapshot, inline, table, pinned);
+  }
+
   /** Whether it has another start or other pins than {@code previous}. */
   public boolean isCutFrom(Manifest previous) {
     return !Objects.equals(previous.cut, cut) || !previous.pinned.equals(pinned);
@@ -132,7 +136,7 @@ public record Manifest(
     return new Manifest(cut, index, permanentSnapshot, permanentSnapshot, inline, epochs, pinned);
   }
 
-  Manifest withPinned(List<SnapshotRef> snapshots) {
+  public Manifest withPinned(List<SnapshotRef> snapshots) {
     return new Manifest(cut, index, snapshot, permanentSnapshot, inline, epochs, snapshots);
   }
 

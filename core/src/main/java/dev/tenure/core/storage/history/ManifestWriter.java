@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Adds records and a snapshot to a manifest, and uploads the blobs that the result refers to. All
- * uploads run in parallel, because blob ids are drawn in advance. The caller then writes the head.
+ * uploads run in parallel, because blob ids are drawn in advance.
  *
  * <p>Thread: the event loop.
  */
-public final class ManifestWriter {
+final class ManifestWriter {
   private static final int MAX_CONCURRENT_UPLOADS = 8;
 
   /** The head keeps this many pages' worth of the chunks that an activation reads. */
@@ -34,33 +34,17 @@ public final class ManifestWriter {
   private final List<Consumer<Runnable>> uploads = new ArrayList<>();
   private final List<IndexEntry> index;
 
-  /** Prepares one attempt to replace {@code head}. Another attempt needs another writer. */
-  public ManifestWriter(HistoryStore store, HistoryConfig config, ObjectKey objectKey, Head head) {
-    this(store, config, objectKey, head.revision(), head.manifest());
-  }
-
-  /** Continues {@code base}, which an earlier writer of the same attempt has returned. */
-  public ManifestWriter(
-      HistoryStore store,
-      HistoryConfig config,
-      ObjectKey objectKey,
-      long baseRevision,
-      Manifest base) {
-    this.store = store;
-    this.config = config;
-    this.objectKey = objectKey;
-    this.baseRevision = baseRevision;
+  ManifestWriter(BlobUploader uploader, Manifest base) {
+    this.store = uploader.store();
+    this.config = uploader.config();
+    this.objectKey = uploader.objectKey();
+    this.baseRevision = uploader.baseRevision();
     this.base = base;
     this.index = new ArrayList<>(base.index());
   }
 
-  /**
-   * Appends {@code runs}, which are of one epoch and continue the history.
-   *
-   * @param state if not null, the state after the last record, to be stored as a snapshot
-   * @param inlineBytes how many bytes of records may stay in the head, if the node has memory
-   */
-  public void append(
+  /** See {@link BlobUploader#appendRuns}. It is called once. */
+  void append(
       List<? extends RunSource> runs,
       @Nullable StateSnapshot state,
       int inlineBytes,

@@ -3,16 +3,13 @@ package dev.tenure.core.storage.maintenance;
 import static dev.tenure.core.storage.history.HistoryResult.chain;
 
 import dev.tenure.api.Position;
-import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.storage.history.BlobUploader;
 import dev.tenure.core.storage.history.History;
-import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.core.storage.history.HistoryReader;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.history.HistoryRewriter;
-import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.Manifest;
-import dev.tenure.core.storage.history.ManifestWriter;
 import dev.tenure.core.storage.history.Mark;
 import dev.tenure.core.storage.history.Parallel;
 import dev.tenure.core.storage.history.Pins;
@@ -21,9 +18,9 @@ import dev.tenure.core.storage.history.RecordRun;
 import dev.tenure.core.storage.history.SnapshotRef;
 import dev.tenure.core.storage.maintenance.HistoryRemains.Range;
 import dev.tenure.core.storage.state.ObjectState;
+import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.core.storage.state.WriteRecord;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.Consumer;
@@ -36,13 +33,7 @@ import java.util.function.Consumer;
  *
  * @param intactManifest that of the replaced head, or {@link Manifest#EMPTY} if that is damaged
  */
-record ChainCopier(
-    HistoryStore store,
-    HistoryConfig config,
-    ObjectKey objectKey,
-    long baseRevision,
-    RepairPlan plan,
-    Manifest intactManifest) {
+record ChainCopier(BlobUploader uploader, RepairPlan plan, Manifest intactManifest) {
   record Copy(Manifest manifest, ObjectState state) {
     /** Returns the names of the pins whose states {@code manifest} lacks. */
     List<String> listLostPins() {
@@ -73,23 +64,19 @@ record ChainCopier(
     }
     Range range = plan.getChain().ranges().get(rangeIndex);
     Consumer<List<RecordRun>> appendRuns =
-        runs ->
-            createWriter(base)
-                .append(
-                    runs,
-                    null,
-                    config.inlineBytes(),
-                    next -> copyRanges(next, rangeIndex + 1, callback));
+        runs -> uploader.appendRuns(base, runs, next -> copyRanges(next, rangeIndex + 1, callback));
     range.readRecords(
         chain(
             callback,
             records ->
-                store.compute(
-                    () -> encodeRuns(base.getLast(), records), chain(callback, appendRuns))));
+                uploader
+                    .store()
+                    .compute(
+                        () -> encodeRuns(base.getLast(), records), chain(callback, appendRuns))));
   }
 
   private List<RecordRun> encodeRuns(Mark previous, List<WriteRecord> records) {
-    var buffer = new RecordBuffer(previous, config.chunkBytes());
+    var buffer = new RecordBuffer(previous, uploader.config().chunkBytes());
     records.stream()
         .filter(record -> record.position().sequence() > previous.sequence())
         .filter(record -> plan.getChain().contains(record.position()))
@@ -101,29 +88,23 @@ record ChainCopier(
   private void addSnapshots(Manifest base, Consumer<HistoryResult<Copy>> callback) {
     Consumer<ObjectState> onState =
         state ->
-            createWriter(base)
-                .append(
-                    List.of(),
-                    base.isSnapshotDue(0, config) ? state.snapshot() : null,
-                    config.inlineBytes(),
-                    manifest -> addPinnedSnapshots(manifest, state, callback));
-    new HistoryReader(store)
-        .readLatestState(new History(objectKey, base), chain(callback, onState));
+            uploader.appendRuns(
+                base,
+                List.of(),
+                base.isSnapshotDue(0, uploader.config()) ? state.snapshot() : null,
+                uploader.config().inlineBytes(),
+                manifest -> addPinnedSnapshots(manifest, state, callback));
+    new HistoryReader(uploader.store())
+        .readLatestState(new History(uploader.objectKey(), base), chain(callback, onState));
   }
 
   private void addPinnedSnapshots(
       Manifest base, ObjectState state, Consumer<HistoryResult<Copy>> callback) {
     Consumer<List<Optional<SnapshotRef>>> onCopied =
         pinned -> {
-          var manifest =
-              new Manifest(
-                  base.cut(),
-                  base.index(),
-                  base.snapshot(),
-                  base.permanentSnapshot(),
-                  base.inline(),
-                  plan.createEpochTable(config.maxEpochCount()),
-                  pinned.stream().flatMap(Optional::stream).toList());
+          Manifest manifest =
+              base.withEpochs(plan.createEpochTable(uploader.config().maxEpochCount()))
+                  .withPinned(pinned.stream().flatMap(Optional::stream).toList());
           callback.accept(new Success<>(new Copy(manifest, state)));
         };
     List<Position> positions = loadEarlierPins(state, base).values().stream().distinct().toList();
@@ -150,25 +131,16 @@ record ChainCopier(
     } else if (pin.sequence() <= intactManifest.getStart().sequence()) {
       callback.accept(unreadable);
     } else {
-      new HistoryRewriter(store, config, objectKey, baseRevision, intactManifest)
+      new HistoryRewriter(uploader, intactManifest)
           .storePinnedSnapshot(
               pin, result -> callback.accept(result instanceof Success ? result : unreadable));
     }
   }
 
   private void copySnapshot(SnapshotRef snapshot, Consumer<HistoryResult<SnapshotRef>> callback) {
-    ManifestWriter writer =
-        createWriter(Manifest.createFragment(RecordRun.createEmpty(snapshot.mark())));
-    Consumer<Manifest> onStored =
-        manifest -> callback.accept(new Success<>(Objects.requireNonNull(manifest.snapshot())));
-    new HistoryReader(store)
-        .readSnapshot(
-            objectKey,
-            snapshot,
-            chain(callback, state -> writer.append(List.of(), state, 0, onStored)));
-  }
-
-  private ManifestWriter createWriter(Manifest base) {
-    return new ManifestWriter(store, config, objectKey, baseRevision, base);
+    Consumer<StateSnapshot> copy =
+        state -> uploader.storeSnapshot(snapshot.mark(), state, callback);
+    new HistoryReader(uploader.store())
+        .readSnapshot(uploader.objectKey(), snapshot, chain(callback, copy));
   }
 }

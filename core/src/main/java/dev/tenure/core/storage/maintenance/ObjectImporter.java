@@ -6,6 +6,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
+import dev.tenure.core.storage.history.BlobUploader;
 import dev.tenure.core.storage.history.EpochTable;
 import dev.tenure.core.storage.history.ErasureLimit;
 import dev.tenure.core.storage.history.Head;
@@ -20,7 +21,6 @@ import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.HostWrites;
 import dev.tenure.core.storage.history.Manifest;
-import dev.tenure.core.storage.history.ManifestWriter;
 import dev.tenure.core.storage.history.Parallel;
 import dev.tenure.core.storage.history.Positions;
 import dev.tenure.core.storage.history.RecordBuffer;
@@ -370,9 +370,8 @@ public final class ObjectImporter {
               return buffer.getRuns();
             },
             runs ->
-                new ManifestWriter(
-                        store, config, target.key(), target.baseRevision(), base.manifest())
-                    .append(runs, null, config.inlineBytes(), installHead));
+                new BlobUploader(store, config, target.key(), target.baseRevision())
+                    .appendRuns(base.manifest(), runs, installHead));
   }
 
   /**

@@ -5,6 +5,7 @@ import static dev.tenure.core.storage.history.HistoryResult.chain;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.storage.history.BlobUploader;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadStatus;
 import dev.tenure.core.storage.history.HeadWitness;
@@ -287,8 +288,8 @@ public final class ObjectRepair {
       return;
     }
     Manifest intactManifest = hasIntactHead ? target.getHead().manifest() : Manifest.EMPTY;
-    var copier =
-        new ChainCopier(store, config, objectKey, target.baseRevision(), plan, intactManifest);
+    var uploader = new BlobUploader(store, config, objectKey, target.baseRevision());
+    var copier = new ChainCopier(uploader, plan, intactManifest);
     Runnable copyChain =
         () -> copier.copyChain(chain(callback, copy -> installCopy(target, plan, copy, callback)));
     Position end = plan.dropsRemainingHead() ? Position.START : plan.getChain().end();
