@@ -26,6 +26,7 @@ import dev.tenure.core.storage.history.Manifest;
 import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.history.Takeovers;
 import dev.tenure.core.storage.maintenance.OwnerResolver;
+import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.ByteWriter;
@@ -109,7 +110,9 @@ abstract class BackupFixtureTest extends EmulatedBucketTest {
       StoredHead stored = session.readHead(key);
       Head head = stored.head();
       long epoch = Math.max(head.epoch(), session.readClusterIdentity().orElseThrow().firstEpoch());
-      var claim = new Claim(null, epoch + 1, 0, List.of(), new Takeovers(0, 0), Long.MAX_VALUE);
+      var claim =
+          new Claim(
+              null, epoch + 1, 0, List.of(), new Takeovers(0, 0), Long.MAX_VALUE, AppliedWork.NONE);
       Head tombstone = new Head(head.revision(), null, claim, 0, Manifest.EMPTY).createTombstone();
       session.writeKey(
           HistoryKeys.getHeadKey(key), stored.etag(), tombstone.encode(key, UUID.randomUUID()));

@@ -147,7 +147,15 @@ class RecoveredOutboxTest {
   /** A recovery declares the earlier epochs as lost, and an import as deleted. */
   private void storeRecoveredClaim() {
     Head head = objects.readHead(FIRST);
-    var claim = new Claim(null, head.epoch(), 0, List.of(), new Takeovers(0, 0), Long.MAX_VALUE);
+    var claim =
+        new Claim(
+            null,
+            head.epoch(),
+            0,
+            List.of(),
+            new Takeovers(0, 0),
+            Long.MAX_VALUE,
+            AppliedWork.NONE);
     Head recovered =
         new Head(head.revision(), FIRST, claim, 1, head.manifest())
             .forkInto(new UUID(1, 1), head.epoch() + 1);

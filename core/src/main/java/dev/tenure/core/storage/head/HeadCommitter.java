@@ -52,16 +52,16 @@ public record HeadCommitter(HistoryStore store, ObjectKey objectKey) {
         Consumer<StoredHead> onWritten =
             written ->
                 createWitness(HeadWitness.of(head), () -> callback.accept(new Committed(written)));
-        createHeadWriter().writeUnlessHidingLoss(expected, head, chain(callback, onWritten));
+        createHeadWriter().writeHead(expected, head, true, chain(callback, onWritten));
       }
       case Amendment(StoredHead expected, Head head) ->
-          createHeadWriter().writeOrRecreate(expected, head, callback);
+          createHeadWriter().writeHead(expected, head, false, callback);
     }
   }
 
   /** Merges {@code witness} into the stored one. It must follow the head that it describes. */
   public void raiseWitness(HeadWitness witness, Runnable onStored) {
-    createWitnessWriter().raiseWitness(witness, _ -> onStored.run());
+    createWitnessWriter().raiseWitness(witness, _ -> false, _ -> onStored.run());
   }
 
   /** Like {@link #raiseWitness}, without the read, for an object that probably has no witness. */
@@ -76,13 +76,9 @@ public record HeadCommitter(HistoryStore store, ObjectKey objectKey) {
    *     confirm the claim of an earlier head that the bucket has put back.
    */
   public void excludeEarlierHeads(Head head, Consumer<Boolean> callback) {
-    HeadWitness witness = HeadWitness.createForCollection(head);
-    WitnessWriter writer = createWitnessWriter();
-    writer
-        .readVersion()
-        .await(
-            found ->
-                writer.writeWitness(witness, found, stored -> stored.isAheadOf(head), callback));
+    createWitnessWriter()
+        .raiseWitness(
+            HeadWitness.createForCollection(head), stored -> stored.isAheadOf(head), callback);
   }
 
   /** Stores the witness of {@code stored}, whose epoch the earlier read {@code witness} lacks. */
@@ -301,7 +297,7 @@ public record HeadCommitter(HistoryStore store, ObjectKey objectKey) {
     StoredHead expected = change.expected();
     Position imaged = context.findImageAheadOf(objectKey, head);
     if (imaged == null) {
-      createHeadWriter().writeUnlessHidingLoss(expected, head, callback);
+      createHeadWriter().writeHead(expected, head, true, callback);
       return;
     }
     Runnable onReported =

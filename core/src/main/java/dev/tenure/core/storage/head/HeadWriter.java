@@ -16,7 +16,6 @@ import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.StoredHead;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -30,42 +29,30 @@ record HeadWriter(HistoryStore store, ObjectKey objectKey) {
   private static final Logger LOGGER = LoggerFactory.getLogger(HeadWriter.class);
   private static final long REREAD_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** Replaces {@code expected}, also if the bucket has lost it (R18). */
-  void writeOrRecreate(StoredHead expected, Head head, Consumer<HeadResult> callback) {
-    encodeHead(
-        expected,
-        head,
-        body ->
-            new ConditionalWriter(store.getBucket())
-                .writeOrRecreate(
-                    HistoryKeys.getHeadKey(objectKey),
-                    expected.etag(),
-                    body,
-                    () -> reportRewrite("lost a head"),
-                    outcome -> reportOutcome(head, outcome, callback)));
-  }
-
   /**
-   * Reports a lost head as replaced by {@link StoredHead#ABSENT} if {@code head} has a new epoch.
-   * The lost one may have been later than {@code expected}, which that epoch would hide (R18).
+   * Replaces {@code expected}, also if the bucket has lost it (R18).
+   *
+   * @param guardsEpoch whether a head with a new epoch is instead reported as replaced by {@link
+   *     StoredHead#ABSENT}. The lost one may have been later than {@code expected}, which that
+   *     epoch would hide.
    */
-  void writeUnlessHidingLoss(StoredHead expected, Head head, Consumer<HeadResult> callback) {
-    if (head.epoch() == expected.head().epoch()) {
-      writeOrRecreate(expected, head, callback);
-      return;
-    }
-    Consumer<Optional<ConditionalWriter.Outcome>> onResult =
-        result ->
-            result.ifPresentOrElse(
-                outcome -> reportOutcome(head, outcome, callback),
-                () -> callback.accept(new Replaced(new Success<>(StoredHead.ABSENT))));
+  void writeHead(
+      StoredHead expected, Head head, boolean guardsEpoch, Consumer<HeadResult> callback) {
     String key = HistoryKeys.getHeadKey(objectKey);
-    encodeHead(
-        expected,
-        head,
-        body ->
-            new ConditionalWriter(store.getBucket())
-                .writeUnlessDeleted(key, expected.etag(), body, onResult));
+    var writer = new ConditionalWriter(store.getBucket());
+    Consumer<ConditionalWriter.Outcome> report = outcome -> reportOutcome(head, outcome, callback);
+    Runnable onLost = () -> callback.accept(new Replaced(new Success<>(StoredHead.ABSENT)));
+    Consumer<byte[]> write =
+        body -> {
+          if (guardsEpoch && head.epoch() > expected.head().epoch()) {
+            writer.writeUnlessDeleted(
+                key, expected.etag(), body, result -> result.ifPresentOrElse(report, onLost));
+          } else {
+            writer.writeOrRecreate(
+                key, expected.etag(), body, () -> reportRewrite("lost a head"), report);
+          }
+        };
+    encodeHead(expected, head, write);
   }
 
   /**
@@ -99,9 +86,10 @@ record HeadWriter(HistoryStore store, ObjectKey objectKey) {
                 head,
                 () -> onReplaced.accept(new StoredHead(head.isTombstone() ? head : own, null)),
                 () -> findEtagToReplace(log, expected, etag -> repeat.accept(etag, head)));
-    writeOrRecreate(
+    writeHead(
         expected,
         head,
+        false,
         result -> {
           if (result instanceof Committed(StoredHead written)) {
             onWritten.accept(written);

@@ -2,10 +2,12 @@ package dev.tenure.core.storage.head;
 
 import dev.tenure.api.Position;
 import dev.tenure.core.cluster.NodeContext;
+import dev.tenure.core.log.TailPage;
 import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
+import dev.tenure.core.model.Succession;
 import dev.tenure.core.model.Succession.HeirLog;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadStatus;
@@ -69,10 +71,7 @@ public final class LossReporter {
   /** Makes {@code status} check the object's head. */
   public void reportDamage(HeadStatus.Damaged damaged, Runnable onStored) {
     storeNodeReport(
-        damaged.witness().epoch(),
-        damaged.stored().head().getLastPosition(),
-        damaged.reason(),
-        onStored);
+        damaged.witness().epoch(), damaged.getHead().getLastPosition(), damaged.reason(), onStored);
   }
 
   /**
@@ -83,17 +82,13 @@ public final class LossReporter {
    */
   void reportMissingWrite(
       Head head, Position position, @Nullable IncarnationId log, Runnable onStored) {
-    String evidence = log == null ? "an image" : "log " + log;
+    String evidence = (log == null ? "an image" : "log " + log) + " at " + position;
     Position surviving = head.getLineage().findForkPosition(position);
-    Runnable report = () -> reportLostWrites(position, surviving, evidence, onStored);
+    Runnable report = () -> storeNodeReport(position.epoch(), surviving, evidence, onStored);
     HeadWitness.read(
         context.backgroundStore(),
         objectKey,
         witness -> raiseWitness(witness.extendTo(position, log), report));
-  }
-
-  private void salvageRecords(List<byte[]> records, Runnable onStored) {
-    context.salvageStore().storeRecords(objectKey, records, onStored);
   }
 
   /**
@@ -154,8 +149,9 @@ public final class LossReporter {
     }
     List<RunSource> runs = history.getLocalRuns().stream().filter(run -> run.length() > 0).toList();
     Runnable salvage = () -> Countdown.runAll(runs, 1, this::salvageRun, onDone);
+    Position surviving = lineage.findForkPosition(last);
     Runnable report =
-        () -> reportLostWrites(last, lineage.findForkPosition(last), "its previous owner", salvage);
+        () -> storeNodeReport(last.epoch(), surviving, "its previous owner at " + last, salvage);
     owned.waitForCommit(() -> owned.getLog().waitForBarrier(report));
   }
 
@@ -166,7 +162,8 @@ public final class LossReporter {
           if (result instanceof Success<RecordRun>(RecordRun run)) {
             node.scheduler()
                 .runInBackground(
-                    run::listEncodedRecords, records -> salvageRecords(records, onStored));
+                    run::listEncodedRecords,
+                    records -> context.salvageStore().storeRecords(objectKey, records, onStored));
           }
         });
   }
@@ -183,35 +180,36 @@ public final class LossReporter {
   /** No head links an heir's epoch to its predecessor before the claim, so a repair needs this. */
   private void recordInheritance(
       IncarnationId log, Map<Long, LoggedEpoch> epochs, Runnable onStored) {
+    BiConsumer<HeadWitness, Succession> linkEpoch =
+        (witness, succession) -> {
+          HeirLog heirLog = succession.findHeirLog(objectKey, witness.epoch());
+          LoggedEpoch inherited =
+              heirLog != null && heirLog.incarnation().equals(log)
+                  ? epochs.get(heirLog.epoch())
+                  : null;
+          if (inherited == null) {
+            onStored.run();
+          } else {
+            raiseWitness(witness.extendToHeir(inherited.first(), log), onStored);
+          }
+        };
     Consumer<HeadWitness> onWitness =
         witness -> {
-          IncarnationId owner = witness.owner();
-          if (owner == null || !witness.isFromHead()) {
+          if (witness.owner() == null || !witness.isFromHead()) {
             onStored.run();
-            return;
+          } else {
+            node.cluster()
+                .readSuccession(witness.owner(), found -> linkEpoch.accept(witness, found));
           }
-          node.cluster()
-              .readSuccession(
-                  owner,
-                  succession -> {
-                    HeirLog heirLog = succession.findHeirLog(objectKey, witness.epoch());
-                    LoggedEpoch inherited =
-                        heirLog != null && heirLog.incarnation().equals(log)
-                            ? epochs.get(heirLog.epoch())
-                            : null;
-                    if (inherited == null) {
-                      onStored.run();
-                    } else {
-                      raiseWitness(witness.extendToHeir(inherited.first(), log), onStored);
-                    }
-                  });
         };
     HeadWitness.read(context.backgroundStore(), objectKey, onWitness);
   }
 
   /** Salvages the records of the closed {@code log} that follow {@code after} in its epoch. */
   public void salvageTail(IncarnationId log, Position after, Runnable onStored) {
-    visitPages(log, after, SALVAGE_PAGE_BYTES, this::salvageRecords, onStored);
+    BiConsumer<List<byte[]>, Runnable> salvage =
+        (records, next) -> context.salvageStore().storeRecords(objectKey, records, next);
+    visitPages(log, after, SALVAGE_PAGE_BYTES, salvage, onStored);
   }
 
   private void visitPages(
@@ -220,31 +218,20 @@ public final class LossReporter {
       long maxBytes,
       BiConsumer<List<byte[]>, Runnable> visitor,
       Runnable onDone) {
-    node.cluster()
-        .fetchTail(
-            log,
-            objectKey,
-            after,
-            maxBytes,
-            page -> {
-              List<byte[]> records = page.records();
-              Position end =
-                  records.isEmpty() ? after : WriteRecord.peekPosition(records.getLast());
-              long nextBytes = Math.max(SALVAGE_PAGE_BYTES, page.nextRecordBytes());
-              Runnable next =
-                  page.isLast() ? onDone : () -> visitPages(log, end, nextBytes, visitor, onDone);
-              if (records.isEmpty()) {
-                next.run();
-              } else {
-                visitor.accept(records, next);
-              }
-            });
-  }
-
-  private void reportLostWrites(
-      Position lastPosition, Position survivingPosition, String evidence, Runnable onStored) {
-    storeNodeReport(
-        lastPosition.epoch(), survivingPosition, evidence + " at " + lastPosition, onStored);
+    Consumer<TailPage> onPage =
+        page -> {
+          List<byte[]> records = page.records();
+          Position end = records.isEmpty() ? after : WriteRecord.peekPosition(records.getLast());
+          long nextBytes = Math.max(SALVAGE_PAGE_BYTES, page.nextRecordBytes());
+          Runnable next =
+              page.isLast() ? onDone : () -> visitPages(log, end, nextBytes, visitor, onDone);
+          if (records.isEmpty()) {
+            next.run();
+          } else {
+            visitor.accept(records, next);
+          }
+        };
+    node.cluster().fetchTail(log, objectKey, after, maxBytes, onPage);
   }
 
   private Pending<Boolean> storeClientReport(Position position, Position survivingPosition) {

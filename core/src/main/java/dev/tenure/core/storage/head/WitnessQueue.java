@@ -54,6 +54,7 @@ public final class WitnessQueue {
             new WitnessWriter(node.backgroundBucket(), objectKey)
                 .raiseWitness(
                     Objects.requireNonNull(queuedWitnesses.remove(objectKey)).witness(),
+                    _ -> false,
                     isLatestEpoch -> {
                       pendingWrites.remove(objectKey, isStored);
                       isStored.complete(isLatestEpoch);

@@ -19,8 +19,9 @@ import java.util.function.Predicate;
  * <p>Thread: the event loop.
  */
 record WitnessWriter(BucketClient bucket, ObjectKey objectKey) {
-  void raiseWitness(HeadWitness witness, Consumer<Boolean> callback) {
-    readVersion().await(found -> writeWitness(witness, found, _ -> false, callback));
+  void raiseWitness(
+      HeadWitness witness, Predicate<HeadWitness> isRefusing, Consumer<Boolean> callback) {
+    readVersion().await(found -> writeWitness(witness, found, isRefusing, callback));
   }
 
   /**

@@ -142,13 +142,10 @@ public final class BucketHistories {
                 hold.findHeldHead(
                     objectKey,
                     current.head(),
-                    chain(
+                    HistoryResult.map(
                         callback,
                         held ->
-                            callback.accept(
-                                new Success<>(
-                                    held.map(head -> createHeldObject(objectKey, head))
-                                        .orElse(current)))))));
+                            held.map(head -> createHeldObject(objectKey, head)).orElse(current)))));
   }
 
   /** Returns the owners of the objects that were read without all of their confirmed writes. */

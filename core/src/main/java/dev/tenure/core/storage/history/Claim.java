@@ -33,17 +33,8 @@ public record Claim(
     Takeovers takeovers,
     long indexedWakeUpMillis,
     AppliedWork appliedWork) {
-  static final Claim NONE = new Claim(null, 0, 0, List.of(), Takeovers.NONE, Long.MAX_VALUE);
-
-  public Claim(
-      @Nullable IncarnationId owner,
-      long epoch,
-      long baseEpoch,
-      List<LossEntry> losses,
-      Takeovers takeovers,
-      long indexedWakeUpMillis) {
-    this(owner, epoch, baseEpoch, losses, takeovers, indexedWakeUpMillis, AppliedWork.NONE);
-  }
+  static final Claim NONE =
+      new Claim(null, 0, 0, List.of(), Takeovers.NONE, Long.MAX_VALUE, AppliedWork.NONE);
 
   void write(ByteWriter writer, int formatVersion) {
     Fields.writeOptional(writer, owner, (value, target) -> target.writeUuid(value.value()));

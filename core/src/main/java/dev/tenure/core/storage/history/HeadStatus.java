@@ -11,6 +11,14 @@ public sealed interface HeadStatus {
 
   HeadWitness witness();
 
+  default Head getHead() {
+    return stored().head();
+  }
+
+  default ErasureLimit getErasureLimit() {
+    return getHead().erasureLimit().mergeWith(witness().erasureLimit());
+  }
+
   /** Nothing shows a later head. A name that was never used has {@link StoredHead#ABSENT}. */
   record Intact(StoredHead stored, HeadWitness witness) implements HeadStatus {
     /**

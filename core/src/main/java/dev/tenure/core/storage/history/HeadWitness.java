@@ -49,6 +49,7 @@ public record HeadWitness(
     long appliedWorkDigest,
     boolean isOwnerless,
     long firstRevision) {
+
   public static final String PREFIX = "witnesses/";
   public static final HeadWitness ABSENT = of(Head.ABSENT);
 
@@ -112,13 +113,13 @@ public record HeadWitness(
     return HistoryKeys.parseHeadKey(key.replaceFirst(PREFIX, HistoryKeys.HEAD_PREFIX));
   }
 
-  public static void read(
-      BucketClient bucket, ObjectKey objectKey, Consumer<HeadWitness> callback) {
-    bucket.get(PREFIX + objectKey, found -> callback.accept(decode(found)));
-  }
-
   public static void read(HistoryStore store, ObjectKey objectKey, Consumer<HeadWitness> callback) {
     read(store.getBucket(), objectKey, callback);
+  }
+
+  public static void read(
+      BucketClient bucket, ObjectKey objectKey, Consumer<HeadWitness> callback) {
+    bucket.get(HistoryKeys.getWitnessKey(objectKey), found -> callback.accept(decode(found)));
   }
 
   /** Reads the higher of the head's and the witness's limit. A damaged key contributes nothing. */

@@ -1,7 +1,5 @@
 package dev.tenure.core.storage.history;
 
-import static dev.tenure.core.storage.history.HistoryResult.chain;
-
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.ObjectKey;
@@ -89,7 +87,7 @@ public final class HeldHeads {
             result ->
                 callback.accept(
                     !(result instanceof Success<HeadStatus>(HeadStatus status))
-                        || (status.stored().head().revision() <= head.revision()
+                        || (status.getHead().revision() <= head.revision()
                             && !status.witness().isAheadOf(head))));
   }
 
@@ -101,11 +99,8 @@ public final class HeldHeads {
                 holdIds,
                 MAX_CONCURRENT_READS,
                 (holdId, next) -> readHead(holdId, objectKey, next),
-                chain(
-                    callback,
-                    heads ->
-                        callback.accept(
-                            new Success<>(heads.stream().flatMap(Optional::stream).toList())))));
+                HistoryResult.map(
+                    callback, heads -> heads.stream().flatMap(Optional::stream).toList())));
   }
 
   void readHead(

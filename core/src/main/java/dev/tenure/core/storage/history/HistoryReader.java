@@ -78,7 +78,7 @@ public final class HistoryReader {
     findPrefix(
         history,
         new HistoryPoint.AtPosition(position),
-        chain(callback, prefix -> callback.accept(new Success<>(prefix.last().position()))));
+        HistoryResult.map(callback, prefix -> prefix.last().position()));
   }
 
   /**
@@ -128,9 +128,7 @@ public final class HistoryReader {
       History history, HistoryPoint point, Consumer<HistoryResult<Long>> callback) {
     if (point.includes(history.manifest().getStart())) {
       findExactPrefix(
-          history,
-          point,
-          chain(callback, prefix -> callback.accept(new Success<>(prefix.last().sequence()))));
+          history, point, HistoryResult.map(callback, prefix -> prefix.last().sequence()));
     } else if (point instanceof HistoryPoint.AtPosition(Position position)) {
       callback.accept(
           new Success<>(Math.min(position.sequence(), history.manifest().getStart().sequence())));
@@ -185,7 +183,7 @@ public final class HistoryReader {
       @Nullable SnapshotRef snapshot,
       Consumer<HistoryResult<StateSnapshot>> callback) {
     RestorePlan.fromSnapshot(store, objectKey, snapshot)
-        .buildState(chain(callback, state -> callback.accept(new Success<>(state.snapshot()))));
+        .buildState(HistoryResult.map(callback, state -> state.snapshot()));
   }
 
   /**

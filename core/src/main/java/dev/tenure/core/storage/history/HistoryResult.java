@@ -3,6 +3,7 @@ package dev.tenure.core.storage.history;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * The outcome of reading an object's history. Bucket failures are retried, except for {@link
@@ -55,5 +56,11 @@ public sealed interface HistoryResult<T> {
         case Failure<T> failure -> onFailure.accept(failure.retype());
       }
     };
+  }
+
+  /** Returns a callback that passes {@code mapper}'s result for a value, or a failure, on. */
+  static <T, U> Consumer<HistoryResult<T>> map(
+      Consumer<HistoryResult<U>> callback, Function<T, U> mapper) {
+    return chain(callback, value -> callback.accept(new Success<>(mapper.apply(value))));
   }
 }

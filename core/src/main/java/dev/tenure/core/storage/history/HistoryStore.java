@@ -54,7 +54,7 @@ public final class HistoryStore {
   private final LoadLimit loadLimit;
   private final HeadMemory headMemory;
   private final BucketClient bucket;
-  private final ConditionalWriter writer;
+
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final EventRecorder events;
@@ -91,7 +91,7 @@ public final class HistoryStore {
     this.memory = memory;
     this.loadLimit = loadLimit;
     this.bucket = bucket;
-    this.writer = new ConditionalWriter(bucket);
+
     this.scheduler = scheduler;
     this.random = random;
     this.events = events;
@@ -277,7 +277,7 @@ public final class HistoryStore {
           }
           onCreated.run();
         };
-    runOffLoop(encoder, body -> writer.createOrRepair(key, body, onOutcome));
+    runOffLoop(encoder, body -> new ConditionalWriter(bucket).createOrRepair(key, body, onOutcome));
   }
 
   /** Work for a hedged client, which clients wait for, does not queue behind checkpoints. */

@@ -4,7 +4,6 @@ import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.cluster.recovery.LossRecord;
 import dev.tenure.core.model.Countdown;
 import dev.tenure.core.port.Bucket;
-import dev.tenure.core.storage.history.HistoryResult.Success;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -28,10 +27,7 @@ public record LossReader(HistoryStore store) {
     this.<LossRecord>readKeys(
         key -> key.endsWith(LossRecord.KEY_SUFFIX),
         LossRecord::decode,
-        HistoryResult.chain(
-            callback,
-            records ->
-                callback.accept(new Success<>(records.values().stream().sorted(byTime).toList()))));
+        HistoryResult.map(callback, records -> records.values().stream().sorted(byTime).toList()));
   }
 
   /** Reads the losses that clients and nodes have reported, by bucket key. */

@@ -67,7 +67,7 @@ public record LostWrites(
                       lost.addEpoch(history.manifest(), records, surviving);
                       onDone.accept(new Success<>(surviving));
                     })),
-        HistoryResult.chain(callback, _ -> callback.accept(new Success<>(lost))));
+        HistoryResult.map(callback, _ -> lost));
   }
 
   /** Returns the sequence after which the history has the writes that followed the loss. */

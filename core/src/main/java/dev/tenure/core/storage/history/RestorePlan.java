@@ -62,11 +62,7 @@ final class RestorePlan {
             byteCount,
             onTask ->
                 read.accept(
-                    chain(
-                        onTask,
-                        run ->
-                            onTask.accept(
-                                new Success<>(() -> run.applyTo(state, lastSequence)))))));
+                    HistoryResult.map(onTask, run -> () -> run.applyTo(state, lastSequence)))));
   }
 
   /** Adds the last runs, which must reach {@code lastSequence}. */

@@ -159,7 +159,7 @@ public final class SalvageStore {
         objectKey,
         records -> records.stream().map(WriteRecord::decode).toList(),
         writes::addAll,
-        chain(callback, _ -> callback.accept(new Success<>(List.copyOf(writes)))));
+        HistoryResult.map(callback, _ -> List.copyOf(writes)));
   }
 
   /**

@@ -125,9 +125,7 @@ record ChainCopier(BlobUploader uploader, RepairPlan plan, Manifest intactManife
     Optional<SnapshotRef> snapshot = plan.findSnapshot(pin);
     var unreadable = new Success<Optional<SnapshotRef>>(Optional.empty());
     if (snapshot.isPresent()) {
-      copySnapshot(
-          snapshot.get(),
-          chain(callback, copy -> callback.accept(new Success<>(Optional.of(copy)))));
+      copySnapshot(snapshot.get(), HistoryResult.map(callback, copy -> Optional.of(copy)));
     } else if (pin.sequence() <= intactManifest.getStart().sequence()) {
       callback.accept(unreadable);
     } else {

@@ -112,7 +112,7 @@ public final class CreationBatch {
       ObjectKey key,
       OwnerResolver.Resolution resolution,
       Consumer<HistoryResult<Occupant>> callback) {
-    Head head = resolution.status().stored().head();
+    Head head = resolution.status().getHead();
     CreationMark mark = head.creation();
     if (mark == null || resolution.status() instanceof HeadStatus.Damaged) {
       reportOccupant(key, resolution, false, callback);
@@ -142,7 +142,7 @@ public final class CreationBatch {
       boolean isStaged,
       Consumer<HistoryResult<Occupant>> callback) {
     HeadStatus status = resolution.status();
-    Head head = status.stored().head();
+    Head head = status.getHead();
     boolean isDeleted =
         status instanceof HeadStatus.Damaged
             && status.witness().erasureLimit().deletedEpoch() >= head.epoch();
@@ -152,9 +152,7 @@ public final class CreationBatch {
       callback.accept(new Success<>(new Busy(owner)));
     } else {
       installer.prepareResolvedTarget(
-          key,
-          resolution,
-          chain(callback, target -> callback.accept(new Success<>(new Vacant(target)))));
+          key, resolution, HistoryResult.map(callback, target -> new Vacant(target)));
     }
   }
 

@@ -52,7 +52,7 @@ public record HeadInstaller(HistoryStore store, ClusterIdentity cluster, OwnerRe
     }
 
     public Head getHead() {
-      return status.stored().head();
+      return status.getHead();
     }
 
     public Target raiseFirstEpoch(long minEpoch) {
@@ -73,7 +73,7 @@ public record HeadInstaller(HistoryStore store, ClusterIdentity cluster, OwnerRe
   public void storeMissingWitness(ObjectKey key, HeadStatus status, Consumer<Boolean> callback) {
     if (status instanceof HeadStatus.Intact intact && intact.lacksWitness()) {
       new HeadCommitter(store, key)
-          .createWitness(HeadWitness.of(status.stored().head()), () -> callback.accept(true));
+          .createWitness(HeadWitness.of(status.getHead()), () -> callback.accept(true));
     } else {
       callback.accept(false);
     }
@@ -163,8 +163,7 @@ public record HeadInstaller(HistoryStore store, ClusterIdentity cluster, OwnerRe
     Head next =
         content
             .withCreation(content.creation() == null ? previous.creation() : content.creation())
-            .raiseErasureLimit(previous.erasureLimit())
-            .raiseErasureLimit(target.status().witness().erasureLimit())
+            .raiseErasureLimit(target.status().getErasureLimit())
             // The time exceeds the revision of a lost head, which its blobs may not show.
             .advancePast(Math.max(target.baseRevision(), store.getScheduler().getWallMillis()));
     String conflict =
@@ -180,7 +179,7 @@ public record HeadInstaller(HistoryStore store, ClusterIdentity cluster, OwnerRe
   }
 
   private Target createTarget(ObjectKey key, HeadStatus status, long blobRevision) {
-    Head head = status.stored().head();
+    Head head = status.getHead();
     long lastEpoch = Math.max(head.epoch(), status.witness().epoch());
     long minEpoch = Math.max(cluster.firstEpoch(), store.getScheduler().getWallMillis());
     return new Target(

@@ -127,13 +127,10 @@ public final class HistoryCollector {
     reader.findPrefix(
         history,
         new HistoryPoint.AtTime(timeMillis - 1),
-        chain(
+        HistoryResult.map(
             callback,
             prefix ->
-                callback.accept(
-                    new Success<>(
-                        Optional.ofNullable(prefix.base())
-                            .filter(base -> !base.equals(manifest.cut()))))));
+                Optional.ofNullable(prefix.base()).filter(base -> !base.equals(manifest.cut()))));
   }
 
   private static List<Bucket.Entry> selectGarbage(

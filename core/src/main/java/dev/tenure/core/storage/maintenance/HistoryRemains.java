@@ -66,12 +66,9 @@ final class HistoryRemains {
       Position first, Position last, long wholeSequence, boolean isSalvaged, RecordSource source) {
     void readRecords(Consumer<HistoryResult<List<WriteRecord>>> callback) {
       source.readRecords(
-          chain(
+          HistoryResult.map(
               callback,
-              all ->
-                  callback.accept(
-                      new Success<>(
-                          all.stream().filter(record -> contains(record.position())).toList()))));
+              all -> all.stream().filter(record -> contains(record.position())).toList()));
     }
 
     /** Returns the records after {@code sequence}, which is below the last one. */
@@ -128,7 +125,7 @@ final class HistoryRemains {
   HistoryRemains(HistoryStore store, ObjectKey objectKey, HeadStatus status) {
     this.store = store;
     this.objectKey = objectKey;
-    head = status.stored().head();
+    head = status.getHead();
     witness = status instanceof HeadStatus.Intact ? HeadWitness.of(head) : status.witness();
     erasureLimit = head.erasureLimit().mergeWith(witness.erasureLimit());
     forkEpoch =

@@ -72,7 +72,7 @@ public final class HistoryVerifier {
                   reader.readSnapshot(
                       history.objectKey(),
                       pinned,
-                      chain(next, read -> next.accept(new Success<>(read.getPosition())))),
+                      HistoryResult.map(next, read -> read.getPosition())),
               chain(callback, _ -> continueReplay(new ObjectState(state))));
         });
   }

@@ -128,7 +128,7 @@ public final class HoldSweeper {
               new HistoryCollector(store)
                   .collectGarbage(
                       key.objectKey(),
-                      intact.stored().head(),
+                      intact.getHead(),
                       result -> {
                         if (result instanceof Failure<?> failure) {
                           LOGGER.error("cannot erase the blobs of {}: {}", key, failure.message());

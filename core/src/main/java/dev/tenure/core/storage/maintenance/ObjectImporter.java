@@ -175,8 +175,7 @@ public final class ObjectImporter {
                 Head.ABSENT
                     .skipEpochsBelow(target.firstEpoch() + 1)
                     .withAppliedWork(name.appliedWork());
-            batch.installHead(
-                target, tombstone, chain(callback, _ -> callback.accept(new Success<>(true))));
+            batch.installHead(target, tombstone, HistoryResult.map(callback, _ -> true));
           } else {
             callback.accept(new Success<>(false));
           }
@@ -208,7 +207,7 @@ public final class ObjectImporter {
                         "is damaged, and its remaining head has writes; run 'tenure repair', or delete it with --force to replace it: "
                             + damaged.reason()));
             case CreationBatch.Written(HeadStatus status) ->
-                compareFirstRecords(source, status.stored().head().manifest(), callback);
+                compareFirstRecords(source, status.getHead().manifest(), callback);
             case CreationBatch.Busy(OwnerResolver.Owned owner) ->
                 callback.accept(new Failure<>(Cause.CONFLICT, owner.reason()));
           }

@@ -146,7 +146,7 @@ public final class ObjectRepair {
       next.run();
       return;
     }
-    Head head = status.stored().head();
+    Head head = status.getHead();
     new HistoryReader(store)
         .readLatestState(
             new History(objectKey, head.manifest()),
@@ -166,7 +166,7 @@ public final class ObjectRepair {
   /** A backup also needs the keys that the latest state does not. */
   private void runIfHistoryIsDamaged(
       HeadStatus status, Consumer<HistoryResult<Result>> callback, Runnable next) {
-    Head head = status.stored().head();
+    Head head = status.getHead();
     var intact =
         new Result(Outcome.INTACT, head.getLastPosition(), head.getLastPosition(), true, true);
     HistoryVerifier.verify(
@@ -311,8 +311,8 @@ public final class ObjectRepair {
             plan.createClaim(),
             state.getSchemaVersion(),
             copy.manifest(),
-            target.status().stored().head().erasureLimit(),
-            target.status().stored().head().creation());
+            target.getHead().erasureLimit(),
+            target.getHead().creation());
     Runnable install = () -> installHead(target, plan, content, callback);
     if (state.scanAlarms().hasNext()
         || state.scanOutbox(0).hasNext()

@@ -114,7 +114,7 @@ public final class OwnerResolver {
 
   private void addLogEvidence(
       ObjectKey key, HeadStatus status, Consumer<HistoryResult<HeadStatus>> callback) {
-    Head head = status.stored().head();
+    Head head = status.getHead();
     findLogAheadOf(
         key,
         head,
@@ -300,7 +300,7 @@ public final class OwnerResolver {
   }
 
   private Stream<IncarnationId> streamKnownOwners(ObjectKey key, HeadStatus status) {
-    Head head = status.stored().head();
+    Head head = status.getHead();
     HeadWitness witness = status.witness();
     var candidates = new ArrayList<>(streamLogsAheadOf(key, head).toList());
     IncarnationId owner = head.owner();
@@ -338,7 +338,7 @@ public final class OwnerResolver {
         ", although its head is missing, damaged or out of date. A node that runs the object stores"
             + " the head again when it releases it, as for 'tenure release', and the drain of a dead node's log salvages its"
             + " writes; run this again afterwards if that is still necessary";
-    if (streamLogsAheadOf(key, status.stored().head()).anyMatch(log::equals)) {
+    if (streamLogsAheadOf(key, status.getHead()).anyMatch(log::equals)) {
       return "has confirmed writes in log " + log + advice;
     } else if (status instanceof HeadStatus.Intact) {
       return "is open on a node; stop its clients, and run this again after the node's idle timeout";

@@ -1,12 +1,9 @@
 package dev.tenure.core.storage.maintenance;
 
-import static dev.tenure.core.storage.history.HistoryResult.chain;
-
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.HistoryReader;
 import dev.tenure.core.storage.history.HistoryResult;
-import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.IndexEntry;
 import dev.tenure.core.storage.history.Manifest;
@@ -50,7 +47,7 @@ public final class ReachableBlobs {
             objectKey,
             manifest.index(),
             blobs::addEntries,
-            chain(callback, _ -> callback.accept(new Success<>(blobs))));
+            HistoryResult.map(callback, _ -> blobs));
   }
 
   /** Returns the bucket keys of all chunks, index pages and snapshot parts. */

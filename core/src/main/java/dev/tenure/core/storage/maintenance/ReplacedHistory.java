@@ -6,7 +6,6 @@ import dev.tenure.api.Position;
 import dev.tenure.core.storage.history.ErasureLimit;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadStatus;
-import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.Positions;
@@ -104,8 +103,8 @@ public record ReplacedHistory(
       ErasureLimit newLimit,
       Predicate<Position> isInReplacement,
       Consumer<HistoryResult<Boolean>> callback) {
-    HeadWitness witness = target.status().witness();
-    ErasureLimit limit = target.getHead().erasureLimit().mergeWith(witness.erasureLimit());
+
+    ErasureLimit limit = target.status().getErasureLimit();
     if (limit.includes(newLimit)) {
       callback.accept(new HistoryResult.Success<>(false));
       return;
@@ -121,9 +120,7 @@ public record ReplacedHistory(
             target.key(),
             records -> records.stream().map(WriteRecord::peekStamp).anyMatch(isErased),
             findings::add,
-            HistoryResult.chain(
-                callback,
-                _ -> callback.accept(new HistoryResult.Success<>(findings.contains(true)))));
+            HistoryResult.map(callback, _ -> findings.contains(true)));
   }
 
   /** Only the head leads to a delta snapshot, so no chain starts at one. */

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.tenure.api.Position;
 import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.storage.state.AppliedWork;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,7 +23,8 @@ class LineageTest {
       new Lineage(
           createManifest(),
           new Position(60, 38),
-          new Claim(null, 60, 5, List.of(RECOVERY), Takeovers.NONE, Long.MAX_VALUE));
+          new Claim(
+              null, 60, 5, List.of(RECOVERY), Takeovers.NONE, Long.MAX_VALUE, AppliedWork.NONE));
 
   @ParameterizedTest
   @CsvSource({
