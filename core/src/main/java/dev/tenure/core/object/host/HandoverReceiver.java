@@ -40,7 +40,7 @@ final class HandoverReceiver<R extends ResidentObject> {
 
   void handleMessage(HandoverMessage message, LongConsumer reply) {
     switch (message) {
-      case Offer offer -> probeBucket(offer, reply);
+      case Offer offer -> handleOffer(offer, reply);
       case HandoverMessage.Part part ->
           continueMove(
               part.id(),
@@ -66,15 +66,15 @@ final class HandoverReceiver<R extends ResidentObject> {
   }
 
   /** A node without the bucket would stop the object when its lease expires. */
-  private void probeBucket(Offer offer, LongConsumer reply) {
-    Cancellable probe = host.probeBucket(() -> handleOffer(offer, reply));
-    host.scheduler().schedule(HandoverSender.CALL_TIMEOUT_NANOS, probe::cancel);
+  private boolean hasBucket() {
+    return !ownership.getLog().isPaused() && !ownership.getLog().isBucketFailing();
   }
 
   private void handleOffer(Offer offer, LongConsumer reply) {
     var memory = host.createLoadMemory(offer.id(), MemoryPurpose.LOAD);
     incoming.expire(offer.id());
     if (!hasSchemaVersion(offer.id(), offer.schemaVersion())
+        || !hasBucket()
         || !ownership.canAccept(offer.stateBytes())
         || !leavesRoomToGrow(offer.stateBytes())
         || !memory.getReservation().tryGrowTo(offer.stateBytes())) {

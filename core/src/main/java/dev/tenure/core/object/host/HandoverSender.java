@@ -37,9 +37,10 @@ final class HandoverSender<R extends ResidentObject> {
   /** A target without a copy loads the state from the bucket in this time. */
   private static final long PREPARE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** A longer round is repeated, because its writes would enlarge the head of the transfer. */
-  private static final long MAX_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
+  /**
+   * A round is repeated only for an object that writes so much that it has checkpointed again. Its
+   * target would otherwise read that blob in the stall. See journal/decisions/one-order.md.
+   */
   private static final int MAX_ROUND_COUNT = 3;
 
   /**
@@ -189,7 +190,6 @@ final class HandoverSender<R extends ResidentObject> {
      */
     private void startRound() {
       roundCount++;
-      long startNanos = host.scheduler().getMonotonicNanos();
       object.prepareRelease(
           () -> {
             if (!object.isRunning()) {
@@ -206,18 +206,15 @@ final class HandoverSender<R extends ResidentObject> {
                 reply -> {
                   long ageNanos = host.scheduler().getMonotonicNanos() - writtenNanos;
                   if (reply == offerId && ageNanos > MAX_BUCKET_ANSWER_AGE_NANOS) {
-                    host.probeBucket(() -> finishRound(true, head, startNanos));
+                    host.probeBucket(() -> finishRound(true, head));
                   } else {
-                    finishRound(reply == offerId, head, startNanos);
+                    finishRound(reply == offerId, head);
                   }
                 });
           });
     }
 
-    private void finishRound(boolean isPrepared, Head prepared, long startNanos) {
-      boolean isOutdated =
-          host.scheduler().getMonotonicNanos() - startNanos > MAX_ROUND_NANOS
-              || object.hasCheckpointedSince(prepared);
+    private void finishRound(boolean isPrepared, Head prepared) {
       if (!object.isRunning()) {
         callback.accept(true);
       } else if (!isPrepared) {
@@ -225,7 +222,7 @@ final class HandoverSender<R extends ResidentObject> {
       } else if (!isUseful.getAsBoolean()) {
         host.recordEvent("handover_abandoned");
         callback.accept(false);
-      } else if (isOutdated && roundCount < MAX_ROUND_COUNT) {
+      } else if (object.hasCheckpointedSince(prepared) && roundCount < MAX_ROUND_COUNT) {
         host.recordEvent("handover_round_repeated");
         startRound();
       } else {
