@@ -11,7 +11,6 @@ import dev.tenure.core.object.claim.HostContext;
 import dev.tenure.core.object.claim.Ownership;
 import dev.tenure.core.object.claim.ResidentObject;
 import dev.tenure.core.object.host.HandoverMessage.Offer;
-import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.ExpiringMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
