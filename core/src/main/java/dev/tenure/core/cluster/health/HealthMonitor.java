@@ -51,6 +51,9 @@ public final class HealthMonitor {
   private static final int MAX_PROBATION_TICKS = 3000;
   private static final int PROBATION_FACTOR = 4;
 
+  /** Links that lose packets are on time for some seconds by chance, but not for this long. */
+  private static final int JITTER_PROBATION_TICKS = 300;
+
   /** A node that has served this long starts again with the shortest probation. */
   private static final int RELAPSE_TICKS = 3000;
 
@@ -169,7 +172,7 @@ public final class HealthMonitor {
       withdraw(found);
     } else if (impairment != null) {
       healthyTicks = isRepaired() ? healthyTicks + 1 : 0;
-      if (healthyTicks >= probationTicks || isNeededByPeer() || (isMember && !canOthersServe())) {
+      if (hasPassedProbation() || isNeededByPeer() || (isMember && !canOthersServe())) {
         resumeService();
       }
     }
@@ -228,6 +231,13 @@ public final class HealthMonitor {
 
   private boolean isRepaired() {
     return peers.isInMajority() && bucket.hasPassed(repairBytes);
+  }
+
+  private boolean hasPassedProbation() {
+    return healthyTicks >= probationTicks
+        && (impairment != Impairment.PEERS
+            || healthyTicks >= JITTER_PROBATION_TICKS
+            || peers.isInMajorityWithoutJitter());
   }
 
   /** An impaired node serves better than none. */

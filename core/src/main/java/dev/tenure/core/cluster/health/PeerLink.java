@@ -35,6 +35,17 @@ final class PeerLink {
 
   private static final double FORGOTTEN_LATE_TICKS_PER_TICK = 0.1;
 
+  /** In timeouts. It is just below TCP's least retransmission timeout of 200 ms. */
+  private static final double PROMPT_TIMEOUT_COUNT = 0.15;
+
+  /** A padded echo that is not prompt adds this to the jitter, and a prompt one subtracts 1. */
+  private static final int JITTER_PER_DELAY = 5;
+
+  private static final int MAX_JITTER = 4 * JITTER_PER_DELAY;
+
+  /** Retransmissions rarely delay every echo of a lane for this long. */
+  private static final int BLOCKED_TICKS = 100;
+
   private final FailureDetector detector;
   private final FailureDetector.Watch watch;
   private final Map<Lane, Long> unansweredSinceNanos = new EnumMap<>(Lane.class);
@@ -49,6 +60,7 @@ final class PeerLink {
   private boolean isLate;
   private boolean isDown;
   private boolean isUnstable;
+  private int jitter;
   private int delayTicks;
   private double recentLateTicks;
   private long ticksSinceDelay = REPEATED_DELAY_TICKS;
@@ -70,9 +82,14 @@ final class PeerLink {
     }
   }
 
-  void recordReply(Lane lane) {
-    answeredLanes.add(lane);
-    unansweredSinceNanos.remove(lane);
+  /** {@code timeoutCount} is as in {@link #tick}. */
+  void recordReply(Lane lane, long nowNanos, double timeoutCount) {
+    Long sinceNanos = unansweredSinceNanos.remove(lane);
+    if (!answeredLanes.add(lane) && lane == Lane.BULK && sinceNanos != null) {
+      boolean isDelayed =
+          detector.hasTimedOut(nowNanos - sinceNanos, PROMPT_TIMEOUT_COUNT * timeoutCount);
+      jitter = Math.clamp(jitter + (isDelayed ? JITTER_PER_DELAY : -1), 0, MAX_JITTER);
+    }
     lateLanes.remove(lane);
   }
 
@@ -127,6 +144,19 @@ final class PeerLink {
   /** Whether the link is down, or has been late repeatedly, as with packet loss or a slow CPU. */
   boolean isImpaired() {
     return isDown || isUnstable;
+  }
+
+  /** Whether the link is down in a way that packet loss does not explain. */
+  boolean isBlocked() {
+    return isSilent() || delayTicks >= BLOCKED_TICKS;
+  }
+
+  /**
+   * Whether several recent echoes were delayed. Packet loss shows here within seconds, while a link
+   * can avoid being late for a minute by chance.
+   */
+  boolean hasJitter() {
+    return jitter > JITTER_PER_DELAY;
   }
 
   /** Whether the peer has answered and is not down. A new link is neither up nor down. */

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Exchanges echoes and {@link HealthReport}s with a sample of the members, and tells whether this
  * node has working links to most of them. A link is impaired if either end measures that, so a node
- * also learns of its own stalls. A release without reports answers the echoes too.
+ * also learns of its own stalls.
  *
  * <p>Thread: the log's loop.
  */
@@ -67,6 +67,9 @@ final class PeerProbe {
   private List<Peer> smallSample = List.of();
   private long tickCount;
 
+  /** The timeout of an echo, in initial timeouts. */
+  private double timeoutCount = 1;
+
   PeerProbe(
       ClusterContext context,
       Membership membership,
@@ -98,7 +101,7 @@ final class PeerProbe {
             .min()
             .orElse(1);
     // An echo also waits for two loops, which an overload delays far more than the heartbeats.
-    double timeoutCount = heartbeatCount * Math.max(1, heartbeatCount);
+    timeoutCount = heartbeatCount * Math.max(1, heartbeatCount);
     links.forEach(
         (peer, link) -> {
           link.tick(context.getNowNanos(), timeoutCount);
@@ -124,12 +127,20 @@ final class PeerProbe {
     return current;
   }
 
-  /** A peer that was lost and then revoked counts too, because it may still run. */
   boolean hasImpairedLink() {
-    return links.keySet().stream().anyMatch(this::isImpaired)
-        || formerLateTicks
-            .streamValues()
-            .anyMatch(ticks -> ticks >= PeerLink.MAX_LATE_TICKS_PER_DELAY);
+    return links.keySet().stream().anyMatch(this::isImpaired) || hasLostFormerPeer();
+  }
+
+  /** A peer that was lost and then revoked may still run. */
+  private boolean hasLostFormerPeer() {
+    return formerLateTicks
+        .streamValues()
+        .anyMatch(ticks -> ticks >= PeerLink.MAX_LATE_TICKS_PER_DELAY);
+  }
+
+  /** Whether the links of this node's majority show no sign of packet loss. */
+  boolean isInMajorityWithoutJitter() {
+    return formsMajority(peer -> isOnTime(peer) && !getLink(peer).hasJitter());
   }
 
   boolean isAnyUp() {
@@ -171,8 +182,13 @@ final class PeerProbe {
     return formsMajority(this::isOnTime);
   }
 
+  /**
+   * Links with jitter may share the loss that impairs another, so they outvote only a blocked one.
+   */
   boolean isInServingMajority() {
-    return formsMajority(this::isServing);
+    boolean isAnyBlocked =
+        links.values().stream().anyMatch(PeerLink::isBlocked) || hasLostFormerPeer();
+    return formsMajority(peer -> isServing(peer) && (isAnyBlocked || !getLink(peer).hasJitter()));
   }
 
   /** Whether at least half of the sample's nodes are peers that serve and meet the condition. */
@@ -310,11 +326,9 @@ final class PeerProbe {
   }
 
   private void handleReply(Peer peer, PeerLink link, Lane lane, ByteReader reply) {
-    link.recordReply(lane);
-    reply.skip(Math.min(Long.BYTES, reply.getRemaining()));
-    if (reply.hasRemaining()) {
-      storeReport(peer, HealthReport.read(reply));
-    }
+    link.recordReply(lane, context.getNowNanos(), timeoutCount);
+    reply.skip(Long.BYTES);
+    storeReport(peer, HealthReport.read(reply));
   }
 
   private ByteWriter answerEcho(Peer sender, ByteReader request) {

@@ -42,7 +42,7 @@ final class NextRelease {
           new Patch(CORE + "peer/Service.java", "\\n}", ", NEXT_MESSAGE }"),
           new Patch(
               CORE + "cluster/health/PeerProbe.java",
-              "link\\.recordReply\\(lane\\);",
+              "link\\.recordReply\\(.*\\);",
               """
               $0
               var messenger = context.messenger();
