@@ -14,8 +14,12 @@ import dev.tenure.simulation.port.World;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a slow bucket request is sent a second time. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class BucketHedgeTest {
   private static final int READ_COUNT = 2000;
 
@@ -23,8 +27,18 @@ class BucketHedgeTest {
   private final BucketFaults faults = new BucketFaults();
   private final TrafficCounts traffic = new TrafficCounts();
   private final SimulatedProcess process = new SimulatedProcess(world, "node");
-  private final BucketClient client =
-      createClient(new SimulatedBucket(world, new BucketStore(world), process, faults, traffic));
+  private final SimulatedBucket bucket =
+      new SimulatedBucket(world, new BucketStore(world), process, faults, traffic);
+  private final BucketClient client;
+
+  BucketHedgeTest(boolean hasOwnLimiter) {
+    var limiter = new RequestLimiter(bucket, process.getMonotonicNanos());
+    client =
+        hasOwnLimiter
+            ? new BucketClient(bucket, process, world.getRandom(), 64, BucketClient.Urgency.HEDGED)
+            : new BucketClient.Factory(limiter, process, world.getRandom())
+                .createClient(bucket, Priority.FOREGROUND, 64);
+  }
 
   @Test
   void repeatsFewRequestsIfAllAreSlow() {
@@ -48,12 +62,6 @@ class BucketHedgeTest {
       assertThat(Duration.ofNanos(world.getNowNanos() - startNanos))
           .isLessThan(Duration.ofMillis(100));
     }
-  }
-
-  private BucketClient createClient(SimulatedBucket bucket) {
-    var limiter = new RequestLimiter(bucket, process.getMonotonicNanos());
-    return new BucketClient.Factory(limiter, process, world.getRandom())
-        .createClient(bucket, Priority.FOREGROUND, 64);
   }
 
   private void readKey(Runnable onSent) {

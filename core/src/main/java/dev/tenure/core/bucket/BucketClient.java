@@ -120,8 +120,9 @@ public final class BucketClient {
   private @Nullable Failure lastFailure;
 
   /**
-   * Creates a client with a limiter of its own, for work outside a node's core. It ignores
-   * latencies, because a command's bucket may answer from a cache, or have a queue of its own.
+   * Creates a client with a limiter of its own, for work outside a node's core. Latencies only
+   * delay its second attempts, because a command's bucket may answer from a cache, or have a queue
+   * of its own.
    */
   public BucketClient(
       Bucket bucket,

@@ -74,6 +74,7 @@ final class DelayEstimator {
 
   private final BaseLatency readLatency = new BaseLatency();
   private final BaseLatency writeLatency = new BaseLatency();
+  private final boolean followsDelay;
   private long roundStartNanos;
   private long lastStartNanos;
   private long minDelayNanos = UNKNOWN;
@@ -85,7 +86,11 @@ final class DelayEstimator {
   private long slowSinceNanos;
   private long minSlowDelayNanos;
 
-  DelayEstimator(long nowNanos) {
+  /**
+   * Without {@code followsDelay}, it measures the base latencies, but its rounds show no latency.
+   */
+  DelayEstimator(long nowNanos, boolean followsDelay) {
+    this.followsDelay = followsDelay;
     roundStartNanos = nowNanos;
   }
 
@@ -122,9 +127,10 @@ final class DelayEstimator {
   }
 
   /** Returns the request's queueing delay. */
-  long recordAnswer(boolean isWrite, int bodyCost, long startNanos, long nowNanos) {
+  long recordAnswer(boolean isWrite, int bodyCost, long sentNanos, long nowNanos) {
+    (isWrite ? writeLatency : readLatency).addSample(nowNanos - sentNanos, nowNanos);
+    long startNanos = followsDelay ? sentNanos : nowNanos;
     long latencyNanos = nowNanos - startNanos;
-    (isWrite ? writeLatency : readLatency).addSample(latencyNanos, nowNanos);
     long baseNanos = getBaseNanos(isWrite);
     long transferNanos = bodyCost * (NANOS_PER_BODY_COST + baseNanos / BODY_COST_PER_ROUND_TRIP);
     long delayNanos =
@@ -155,7 +161,8 @@ final class DelayEstimator {
     var round =
         new Round(
             smallAnswerCount >= MIN_ROUND_ANSWER_COUNT - 1 ? minSmallDelayNanos : minDelayNanos,
-            Math.max(1, Math.max(readLatency.getNanos(), writeLatency.getNanos())),
+            Math.max(
+                1, followsDelay ? Math.max(readLatency.getNanos(), writeLatency.getNanos()) : 0),
             throttledCount > 1 && share >= MIN_THROTTLED_SHARE ? share : 0,
             lastStartNanos);
     startRound(nowNanos);

@@ -54,7 +54,6 @@ public final class RequestLimiter {
 
   final int bytesPerCost;
   final BucketAvailability availability;
-  private final boolean followsDelay;
   private final DelayEstimator estimator;
   private final SlowRouteDetector slowRoute = new SlowRouteDetector();
   private final Set<RequestQueue> waitingQueues = new LinkedHashSet<>();
@@ -86,10 +85,9 @@ public final class RequestLimiter {
 
   /** Without {@code followsDelay}, only failures shrink the windows. */
   RequestLimiter(Bucket bucket, long nowNanos, boolean followsDelay) {
-    this.followsDelay = followsDelay;
     bytesPerCost = bucket.getRequestEquivalentBytes();
     availability = new BucketAvailability(nowNanos, this::handleOutageEnded);
-    estimator = new DelayEstimator(nowNanos);
+    estimator = new DelayEstimator(nowNanos, followsDelay);
     foreground = new CongestionWindow(FOREGROUND_SETTINGS, nowNanos);
     background = new CongestionWindow(BACKGROUND_SETTINGS, nowNanos);
     lastReadStartNanos = nowNanos;
@@ -190,9 +188,7 @@ public final class RequestLimiter {
   synchronized void recordLatency(
       RequestQueue queue, boolean isWrite, long byteCount, long startNanos) {
     long nowNanos = queue.loop.getMonotonicNanos();
-    long delayNanos =
-        estimator.recordAnswer(
-            isWrite, getBodyCost(byteCount), followsDelay ? startNanos : nowNanos, nowNanos);
+    long delayNanos = estimator.recordAnswer(isWrite, getBodyCost(byteCount), startNanos, nowNanos);
     if (queue.priority != Priority.RESERVED) {
       getWindow(queue).recordAnswer(getCost(isWrite, byteCount), startNanos, delayNanos, nowNanos);
     }
