@@ -16,6 +16,9 @@ public record OpenFileBudget(long openFileLimit) {
   /** Also covers 68 connections to each of 170 peers, and the pending handshakes. */
   private static final int MAX_RESERVED_COUNT = 16_384;
 
+  /** This part of a high limit is reserved, so that the limit determines the number of peers. */
+  private static final int PEER_DIVISOR = 16;
+
   /** Reads the limit of this process, which the JVM has raised to the hard limit. */
   public static OpenFileBudget readFromProcess() {
     return new OpenFileBudget(
@@ -26,7 +29,10 @@ public record OpenFileBudget(long openFileLimit) {
 
   /** Returns how many sockets the client port may hold, those that it is refusing included. */
   public int getClientSocketLimit() {
-    return Math.clamp(openFileLimit - getReservedCount(), 0, Integer.MAX_VALUE);
+    return Math.clamp(
+        openFileLimit - Math.max(getReservedCount(), openFileLimit / PEER_DIVISOR),
+        0,
+        Integer.MAX_VALUE);
   }
 
   /** Returns how many connections to the peer port may be unauthenticated at once. */
