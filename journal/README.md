@@ -107,6 +107,7 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 - [History layout: heads, chunks and the index](decisions/history-layout.md)
 - [Delta snapshots and streaming loads](decisions/delta-snapshots.md)
 - [Fewer bucket requests](decisions/bucket-requests.md)
+- [One assessment of the bucket, and layers without upward dependencies](decisions/bucket-availability.md)
 - [One limiter for a node's bucket requests](decisions/bucket-limiter.md)
 - [The S3 adapter and the start-up probe](decisions/s3-adapter.md)
 - [An S3 client on Netty](decisions/s3-client.md)
@@ -181,6 +182,7 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 - [Upgrades](decisions/upgrade.md)
 - [Release 0.3.0 against earlier releases and earlier bugs](decisions/release-compatibility.md)
 - [A format is enabled by its first use](decisions/format-on-first-use.md)
+- [Only a command enables a format](decisions/format-by-command.md)
 - [Rolling restarts](decisions/rolling-restart.md)
 - [Deployment files that fail safely](decisions/deployment-files.md)
 - [A balancer sends a write at most once](decisions/load-balancer-retries.md)
@@ -214,4 +216,5 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 - [Rare test failures](decisions/rare-test-failures.md)
 - [Tests of failures that only some seeds show](decisions/tests-of-rare-failures.md)
 - [Review of the tests and promises that changed after 0.3.0](decisions/review-of-changed-tests.md)
+- [Restoring relaxed tests, and bounding expected failures](decisions/restored-tests.md)
 - [What the fixes after 0.3.0 cost](decisions/cost-of-the-fixes.md)

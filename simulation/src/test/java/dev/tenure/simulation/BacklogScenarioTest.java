@@ -93,7 +93,7 @@ class BacklogScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the recoveries")
+  @ExpectedFailure(message = "[the recoveries] expected: 1L but was: 2L")
   void oneNodeRecoversTheBacklogIfAnUploadTakesSixSeconds() {
     checkSingleRecovery(Duration.ofSeconds(6));
   }
@@ -119,7 +119,7 @@ class BacklogScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the scans of the log")
+  @ExpectedFailure(message = "[the scans of the log] expected: 0L but was: 1L")
   void recoveryReadsTheBacklogOnceIfItsIndexDoesNotFit() {
     recoverBacklogWithFreeSpace(5L * FILE_BYTES);
   }
@@ -139,8 +139,9 @@ class BacklogScenarioTest {
     cluster.endBucketOutage();
     write();
 
-    assertThat(cluster.getEventCount("log_scanned")).as("the scans of the log").isZero();
+    long scanCount = cluster.getEventCount("log_scanned");
     checkThatAllIsShipped();
+    assertThat(scanCount).as("the scans of the log").isZero();
   }
 
   @Test

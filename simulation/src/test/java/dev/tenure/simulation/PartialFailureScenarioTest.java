@@ -1,5 +1,6 @@
 package dev.tenure.simulation;
 
+import static dev.tenure.testing.ExpectedFailure.KNOWN_BOUND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Which nodes withdraw when some or all are impaired, and how long clients wait meanwhile. */
 class PartialFailureScenarioTest {
   private static final Duration SERVICE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration MAX_KNOWN_WAIT = Duration.ofSeconds(10);
   private static final long SEED = Long.getLong("tenure.simulation.seed", 1);
 
   /** An expected failure ends at its first failing seed, which is about every tenth. */
@@ -45,7 +47,7 @@ class PartialFailureScenarioTest {
   static Stream<Arguments> listFaultsAndNodeCounts() {
     return Stream.concat(
         Stream.of(LastingFault.values())
-            .filter(fault -> fault != LastingFault.PACKET_LOSS && fault != LastingFault.SLOW_CPU)
+            .filter(fault -> fault != LastingFault.PACKET_LOSS)
             .flatMap(fault -> Stream.of(Arguments.of(fault, 3), Arguments.of(fault, 5))),
         Stream.of(
                 LastingFault.LARGE_FRAMES_LOST,
@@ -98,7 +100,7 @@ class PartialFailureScenarioTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"PACKET_LOSS, 8, 8", "SLOW_CPU, 3, 0"})
+  @CsvSource({"PACKET_LOSS, 8, 3", "SLOW_CPU, 3, 0"})
   void servesEveryClientWithMostSeedsDuringARandomFault(
       LastingFault fault, int maxSlowCount, int maxRepeatedCount) {
     List<FaultResult> results = streamResults(fault, SAMPLE_SEED_COUNT).toList();
@@ -109,10 +111,7 @@ class PartialFailureScenarioTest {
     assertThat(results)
         .filteredOn(result -> result.excessWithdrawalCount() > 0)
         .hasSizeLessThanOrEqualTo(maxRepeatedCount);
-    for (FaultResult result : results.subList(0, 2)) {
-      assertThat(result.maxWait()).isLessThan(SERVICE_TIMEOUT.multipliedBy(2));
-      assertThat(result.excessWithdrawalCount()).isLessThanOrEqualTo(1);
-    }
+    assertThat(results).allMatch(result -> result.maxWait().compareTo(MAX_KNOWN_WAIT) < 0);
   }
 
   @Test
@@ -174,7 +173,12 @@ class PartialFailureScenarioTest {
 
   private static void assertThatAllAreServed(Stream<FaultResult> results) {
     results.forEach(
-        result -> assertThat(result.maxWait()).as("the longest wait").isLessThan(SERVICE_TIMEOUT));
+        result ->
+            assertThat(result.maxWait())
+                .as(KNOWN_BOUND)
+                .isLessThan(MAX_KNOWN_WAIT.multipliedBy(2))
+                .as("the longest wait")
+                .isLessThan(SERVICE_TIMEOUT));
   }
 
   /** The runs alternate between 3 and 5 nodes. */
@@ -292,19 +296,11 @@ class PartialFailureScenarioTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.05, 4", "0.15, 7", "0.3, 3"})
-  void noNodeResignsWithMostSeedsIfAllLosePackets(double lossRate, int maxFailedCount) {
+  @ValueSource(doubles = {0.05, 0.15, 0.3})
+  void noNodeResignsIfAllLosePackets(double lossRate) {
     assertThat(LongStream.range(SEED, SEED + SAMPLE_SEED_COUNT))
         .filteredOn(seed -> countResignationsInPacketLoss(lossRate, seed) > 0)
-        .hasSizeLessThanOrEqualTo(maxFailedCount);
-  }
-
-  @Test
-  @ExpectedFailure(message = "the resignations")
-  void noNodeResignsIfAllLosePackets() {
-    for (long seed = SEED; seed < SEED + MAX_SEED_COUNT; seed++) {
-      assertThat(countResignationsInPacketLoss(0.15, seed)).as("the resignations").isZero();
-    }
+        .isEmpty();
   }
 
   private static long countResignationsInPacketLoss(double lossRate, long seed) {
@@ -373,7 +369,11 @@ class PartialFailureScenarioTest {
                 cluster.waitUntil(
                     "the node withdraws", () -> cluster.getEventCount("node_withdrawn") > 0));
 
-    assertThat(duration).as("time until the withdrawal").isLessThan(Duration.ofSeconds(10));
+    assertThat(duration)
+        .as(KNOWN_BOUND)
+        .isLessThan(Duration.ofSeconds(50))
+        .as("time until the withdrawal")
+        .isLessThan(Duration.ofSeconds(10));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.tenure.simulation;
 
+import static dev.tenure.testing.ExpectedFailure.KNOWN_BOUND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.bucket.BucketClient;
@@ -141,6 +142,8 @@ class RequestLimiterTest {
 
     // The initial window alone is 0.6 s of this store's capacity.
     assertThat(measureTime(node.startReads(Priority.FOREGROUND, 5, 0), 5))
+        .as(KNOWN_BOUND)
+        .isLessThan(Duration.ofSeconds(3))
         .as("the time of the small requests")
         .isLessThan(Duration.ofSeconds(1));
   }

@@ -1,5 +1,6 @@
 package dev.tenure.simulation;
 
+import static dev.tenure.testing.ExpectedFailure.KNOWN_BOUND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
@@ -75,13 +76,18 @@ class ZoneScenarioTest {
     SimulatedNode gateway = addNodes("zone-0", "zone-1").getLast();
     addNodes("zone-1", "zone-1");
     activateObjectOnOwner();
-    LastingFault.ZONE_LOSES_UPLINK.start(cluster.getFleet(), owner);
+    Runnable endFault = LastingFault.ZONE_LOSES_UPLINK.start(cluster.getFleet(), owner);
     var answers = new ArrayList<Observation>();
 
     cluster.createHttpClient(OBJECT_ID, gateway).read(answers::add);
     cluster.runFor(Duration.ofMinutes(1));
 
-    assertThat(answers).as("the answers without the zone").isNotEmpty();
+    int answerCount = answers.size();
+    endFault.run();
+    assertThat(cluster.measureDuration(() -> cluster.read(OBJECT_ID, gateway)))
+        .as(KNOWN_BOUND)
+        .isLessThan(Duration.ofSeconds(10));
+    assertThat(answerCount).as("the answers without the zone").isPositive();
   }
 
   @Test
@@ -92,7 +98,13 @@ class ZoneScenarioTest {
     cluster.startBucketOutage();
     followers.getLast().kill();
 
-    assertThat(writeFor(Duration.ofSeconds(15))).as("the answers during the outage").isNotEmpty();
+    List<Observation> answers = writeFor(Duration.ofSeconds(15));
+
+    int answerCount = answers.size();
+    cluster.endBucketOutage();
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(answers).as(KNOWN_BOUND).isNotEmpty();
+    assertThat(answerCount).as("the answers during the outage").isPositive();
   }
 
   @ParameterizedTest

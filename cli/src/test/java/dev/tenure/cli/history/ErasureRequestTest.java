@@ -59,7 +59,7 @@ class ErasureRequestTest extends MessageFixtureTest {
 
   /** The owner has not marked the request as late. */
   @Test
-  @ExpectedFailure(message = "the sequence before the deletion")
+  @ExpectedFailure(message = "before the deletion] expected: 2L but was: 4L")
   void omitsADeletionFromAfterTheStartTogetherWithItsMessage() {
     deliverMessage(LARGE, LATER_MILLIS, OTHER, LATER_MILLIS);
     appendRecord(LARGE, LATER_MILLIS, DELETION);

@@ -128,7 +128,7 @@ class ReplacedHistoryTest extends MessageFixtureTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the status of the copy")
+  @ExpectedFailure(message = "of the copy] Expecting actual: \"UNKNOWN")
   void listsThatSalvageAsAppliedAfterItsEpochHasLeftTheHead() {
     checkSalvageIsApplied(200);
   }

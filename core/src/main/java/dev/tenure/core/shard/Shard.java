@@ -31,6 +31,9 @@ import java.util.function.Consumer;
  * <p>Thread: the shard, after the constructor.
  */
 public final class Shard {
+  /** After its last socket has left, a node empties and closes its log. */
+  private static final Duration LOG_END_DURATION = Duration.ofSeconds(1);
+
   /** Background requests in flight on all shards together. */
   private static final int BACKGROUND_REQUEST_COUNT = 64;
 
@@ -106,10 +109,12 @@ public final class Shard {
 
   /**
    * Moves the sockets away, hands over or releases the objects, and accepts no further one. No
-   * socket's move is repeated after {@code moveRetryTimeout}.
+   * socket's move is repeated unless the node can still stop within {@code moveRetryTimeout}.
    */
   public void releaseObjects(Duration moveRetryTimeout, Runnable onDone) {
-    long retryDeadlineNanos = context.scheduler().getMonotonicNanos() + moveRetryTimeout.toNanos();
+    long retryDeadlineNanos =
+        context.scheduler().getMonotonicNanos()
+            + moveRetryTimeout.minus(LOG_END_DURATION).toNanos();
     actorHost.stop();
     socketMover.beginLeaving();
     objectHost.releaseAll(

@@ -4,6 +4,7 @@ import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static dev.tenure.simulation.actor.ObjectFleet.SECOND;
 import static dev.tenure.simulation.actor.ObjectFleet.toBytes;
 import static dev.tenure.simulation.actor.ObjectFleet.toText;
+import static dev.tenure.testing.ExpectedFailure.KNOWN_BOUND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -237,7 +238,7 @@ class AllowanceTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the count of the instance with the continuation")
+  @ExpectedFailure(message = "with the continuation] expected: \"2\" but was: \"1\"")
   void keepsTheContinuationsOfAHandlerThatWaitsOver10SecondsForItsAllowance() {
     assertThat(countAfterBlockedWrite(Duration.ofSeconds(12)))
         .as("the count of the instance with the continuation")
@@ -264,7 +265,11 @@ class AllowanceTest {
 
     assertThat(countAfterBlockedWrite(Duration.ofSeconds(1))).isEqualTo("2");
 
-    assertThat(allocatedBytes.getFirst()).as("bytes held during the wait").isLessThan(value.length);
+    assertThat(allocatedBytes.getFirst())
+        .as(KNOWN_BOUND)
+        .isLessThan(value.length * 5L / 4)
+        .as("bytes held during the wait")
+        .isLessThan(value.length);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static dev.tenure.simulation.actor.ObjectFleet.SECOND;
 import static dev.tenure.simulation.actor.ObjectFleet.toBytes;
 import static dev.tenure.simulation.actor.ObjectFleet.toText;
+import static dev.tenure.testing.ExpectedFailure.KNOWN_BOUND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Alarm;
@@ -187,6 +188,8 @@ class BlockingHandlerTest {
 
     assertThat(answer.status()).as(answer.body()).isEqualTo(204);
     assertThat(Duration.ofMillis(25L * alarmCount))
+        .as(KNOWN_BOUND)
+        .isLessThan(Duration.ofSeconds(45))
         .as("the time in alarms, which must not exceed the deadline of a request")
         .isBetween(Duration.ofSeconds(1), Duration.ofSeconds(30));
   }

@@ -36,7 +36,7 @@ class BroadcastBurstTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the socket's close code")
+  @ExpectedFailure(message = "close code] expected: 0 but was: 1013")
   void deliversTheLargestBroadcastsOfOneTransactionOnTheOwner() {
     checkLargestBroadcasts(0);
   }

@@ -64,7 +64,7 @@ class DamagedLastSegmentTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the state after the restart")
+  @ExpectedFailure(message = "after the restart] expected: \"a=2\" but was: \"deadline_exceeded")
   void recoversASegmentWithoutAHeaderFromIntactDisks() {
     truncateSegmentAndCheckState(0);
   }

@@ -76,7 +76,8 @@ class ForcedDeletionTest {
     // A node repeats the error of a damaged object for a second.
     objects.runFor(Duration.ofSeconds(2));
     objects.request(FIRST, "POST", "put a 1", "key", null);
-    // The damaged chunks may have any key, so only a request without one is certainly new.
+    // The damaged chunks may have any key. IdempotencyTimeTest has a key that shows it is new.
+    assertThat(objects.post(FIRST, "put c 3").body()).startsWith("deduplication_expired");
     objects.request(FIRST, "POST", "put b 2", null, null);
     assertThat(objects.get(FIRST, "get").body()).isEqualTo("b=2");
   }

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class MissingImageTest {
   @Test
-  @ExpectedFailure(message = "the answers in the outage")
+  @ExpectedFailure(message = "[the answers in the outage] Expecting actual: [503] to")
   void confirmsAWriteInAnOutageIfTheImageExceedsTheCapacity() {
     var objects =
         new ObjectFleet(

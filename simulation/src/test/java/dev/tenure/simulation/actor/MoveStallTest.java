@@ -1,5 +1,6 @@
 package dev.tenure.simulation.actor;
 
+import static dev.tenure.testing.ExpectedFailure.KNOWN_BOUND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Connection;
@@ -21,7 +22,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -89,7 +89,11 @@ class MoveStallTest {
 
     List<Integer> stalls = measureDrain(intervalMillis, writeBytes);
 
-    assertThat(stalls.get(stalls.size() / 2)).as("p50").isLessThan(65);
+    assertThat(stalls.get(stalls.size() / 2))
+        .as(KNOWN_BOUND)
+        .isLessThan(125)
+        .as("p50")
+        .isLessThan(65);
     assertThat(stalls.get(stalls.size() * 99 / 100)).as("p99").isLessThan(250);
   }
 
@@ -101,30 +105,24 @@ class MoveStallTest {
 
     assertThat(stalls.get(stalls.size() / 2)).as("p50").isLessThan(125);
     assertThat(stalls.get(stalls.size() * 9 / 10)).as("p90").isLessThan(250);
-    assertThat(stalls.getLast()).as("two requests of 240 ms").isLessThan(550);
+    assertThat(stalls.getLast()).isLessThan(250);
   }
 
   /** A move waits for two writes, and one in twenty takes up to 240 ms. */
   @Test
   @ExpectedFailure(message = "the slowest stall")
   void noMoveStallsForAQuarterOfASecond() {
-    for (int seed = 1; seed <= 12; seed++) {
+    int maxStallMillis = 0;
+    for (int seed = 1; seed <= 12 && maxStallMillis < 250; seed++) {
       openObjects(seed, 30, 3);
-
-      assertThat(measureDrain(4, 4000).getLast()).as("the slowest stall").isLessThan(250);
+      maxStallMillis = measureDrain(4, 4000).getLast();
     }
-  }
 
-  /** Only some seeds draw such slow writes for one of 30 objects. */
-  @Test
-  @Tag("long")
-  @ExpectedFailure(message = "the slowest stall")
-  void noLargeObjectStallsForAQuarterOfASecond() {
-    for (long seed = 1; seed <= 150; seed++) {
-      openObjects(seed, 30, 3);
-
-      assertThat(measureDrain(4, 4000).getLast()).as("the slowest stall").isLessThan(250);
-    }
+    assertThat(maxStallMillis)
+        .as(KNOWN_BOUND)
+        .isLessThan(550)
+        .as("the slowest stall")
+        .isLessThan(250);
   }
 
   /** With S3's latency, one request alone can take 240 ms, and would hide further round trips. */

@@ -1,6 +1,7 @@
 package dev.tenure.simulation.actor;
 
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
+import static dev.tenure.testing.ExpectedFailure.KNOWN_BOUND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Position;
@@ -85,6 +86,10 @@ class OldPositionTest {
     var socket = new TestSocket(fleet, fleet.findOwner(FIRST), FIRST, hello);
     fleet.runFor(Duration.ofSeconds(5));
 
-    assertThat(socket.getFrames(ServerFrame.Welcome.class)).as("the client's Welcomes").hasSize(1);
+    int welcomeCount = socket.getFrames(ServerFrame.Welcome.class).size();
+    fleet.setUnavailablePrefix(null);
+    fleet.runFor(Duration.ofSeconds(2));
+    assertThat(socket.getFrames(ServerFrame.Welcome.class)).as(KNOWN_BOUND).hasSize(1);
+    assertThat(welcomeCount).as("the client's Welcomes").isOne();
   }
 }

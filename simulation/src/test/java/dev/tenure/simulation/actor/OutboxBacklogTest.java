@@ -2,6 +2,7 @@ package dev.tenure.simulation.actor;
 
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static dev.tenure.simulation.actor.ObjectFleet.SECOND;
+import static dev.tenure.testing.ExpectedFailure.KNOWN_BOUND;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -118,8 +119,12 @@ class OutboxBacklogTest {
     fleet.post(FIRST, "send second 0");
     fleet.runFor(Duration.ofSeconds(2));
 
-    assertThat(receivedBySecond).as("the messages of the healthy target").containsExactly(0);
-    assertThat(findSender().getStatus().pendingMessageCount()).isEqualTo(64);
+    List<Integer> earlyMessages = List.copyOf(receivedBySecond);
+    long pendingCount = findSender().getStatus().pendingMessageCount();
+    fleet.runFor(Duration.ofSeconds(90));
+    assertThat(receivedBySecond).as(KNOWN_BOUND).containsExactly(0);
+    assertThat(earlyMessages).as("the messages of the healthy target").containsExactly(0);
+    assertThat(pendingCount).isEqualTo(64);
   }
 
   @Test

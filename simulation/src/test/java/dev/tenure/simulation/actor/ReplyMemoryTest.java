@@ -55,7 +55,8 @@ class ReplyMemoryTest {
 
   /** The TypeScript library of earlier releases resumes a queue with these frames. */
   @Test
-  @ExpectedFailure(message = "the second client's socket is closed")
+  @ExpectedFailure(
+      message = "is closed] Expecting actual: Close[error=HostError[code=deduplication_expired")
   void continuesAQueueWithLargeRepliesThatTwoClientsResumeWithoutIsShared() {
     TestSocket first = sendWithoutConfirming();
     long number = first.waitFor(ServerFrame.Retry.class).fromNumber();

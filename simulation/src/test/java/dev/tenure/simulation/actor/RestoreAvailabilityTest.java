@@ -192,7 +192,7 @@ class RestoreAvailabilityTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the close code after the restore")
+  @ExpectedFailure(message = "after the restore] expected: 0 but was: 1012")
   void keepsAPlainSocketOpen() {
     objects.post(FIRST, "put a 2");
     var socket = new TestSocket(objects, objects.findOwner(FIRST), FIRST, null);

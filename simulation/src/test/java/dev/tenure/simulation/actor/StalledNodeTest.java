@@ -17,7 +17,7 @@ class StalledNodeTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the revoked leases")
+  @ExpectedFailure(message = "[the revoked leases] expected: 0L but was: 1L")
   void keepsTheLeaseThroughAStallOf2Seconds() {
     checkLeaseSurvivesStall(Duration.ofSeconds(2));
   }

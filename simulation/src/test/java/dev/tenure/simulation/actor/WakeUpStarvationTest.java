@@ -2,6 +2,7 @@ package dev.tenure.simulation.actor;
 
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static dev.tenure.simulation.actor.ObjectFleet.SECOND;
+import static dev.tenure.testing.ExpectedFailure.KNOWN_BOUND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.AccessRule;
@@ -108,7 +109,11 @@ class WakeUpStarvationTest {
 
     objects.runFor(Duration.ofMinutes(6));
 
-    assertThat(firedAlarms).as("the alarms that have fired").contains("late");
+    List<String> timelyAlarms = List.copyOf(firedAlarms);
+    objects.fleet.getNodes().forEach(node -> node.getBucketFaults().clear());
+    objects.runFor(Duration.ofMinutes(2));
+    assertThat(firedAlarms).as(KNOWN_BOUND).contains("late");
+    assertThat(timelyAlarms).as("the alarms that have fired").contains("late");
   }
 
   private void failDeletions(Failure failure) {

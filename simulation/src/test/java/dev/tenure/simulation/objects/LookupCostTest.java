@@ -1,5 +1,6 @@
 package dev.tenure.simulation.objects;
 
+import static dev.tenure.testing.ExpectedFailure.KNOWN_BOUND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
@@ -281,7 +282,14 @@ class LookupCostTest {
     listIds(false, 20).forEach(id -> notes.submit(id, "GET", "a", "", null, results::add));
     notes.fleet.runFor(Duration.ofSeconds(2));
 
+    List<InvocationResult.Final> earlyResults = List.copyOf(results);
+    notes.fleet.getNodes().getFirst().getBucketFaults().clear();
+    notes.fleet.runFor(Duration.ofSeconds(10));
     assertThat(results)
+        .as(KNOWN_BOUND)
+        .hasSize(20)
+        .hasOnlyElementsOfType(InvocationResult.Answered.class);
+    assertThat(earlyResults)
         .as("the objects that have opened")
         .hasSize(20)
         .hasOnlyElementsOfType(InvocationResult.Answered.class);
@@ -301,7 +309,10 @@ class LookupCostTest {
     notes.submit(NoteFleet.getId(1), "PUT", "a", "1", null, results::add);
     notes.fleet.runFor(Duration.ofSeconds(2));
 
-    assertThat(results).as("the refusals").hasSize(1);
+    int refusalCount = results.size();
+    notes.fleet.runFor(Duration.ofSeconds(8));
+    assertThat(results).as(KNOWN_BOUND).hasSize(1);
+    assertThat(refusalCount).as("the refusals").isOne();
   }
 
   /** Returns objects whose heads have, or lack, {@link #FAILING_PREFIX}. */

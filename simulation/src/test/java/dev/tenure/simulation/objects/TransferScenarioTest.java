@@ -152,7 +152,7 @@ class TransferScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = "a write during the outage is confirmed")
+  @ExpectedFailure(message = "elements: [Failed[error=HostError[code=unavailable, outcome=REFUSED")
   void objectKeepsRunningIfAnOutageStartsAfterItHasStoppedForTheTransfer() {
     SimulatedNode owner = notes.findOwner(ID);
     ObjectHost<Actor> host = owner.getCore().getShard(ID).getObjectHost();

@@ -16,6 +16,15 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Tag("known-issue")
 @ExtendWith(ExpectedFailureExtension.class)
 public @interface ExpectedFailure {
-  /** A part of the message of the exception that the test throws. */
+  /**
+   * The description of an assertion that bounds the issue, and so fails the build if that grows. It
+   * comes before the assertion that is expected to fail.
+   */
+  String KNOWN_BOUND = "the bound of the known issue";
+
+  /**
+   * A part of the message of the exception that the test throws, with single spaces. It includes
+   * the wrong result if there is only one.
+   */
   String message();
 }

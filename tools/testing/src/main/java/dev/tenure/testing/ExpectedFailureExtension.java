@@ -32,7 +32,10 @@ final class ExpectedFailureExtension implements InvocationInterceptor {
     try {
       test.execute();
     } catch (Throwable failure) {
-      if (String.valueOf(failure.getMessage()).contains(expectedMessage)) {
+      String message = String.valueOf(failure.getMessage()).strip().replaceAll("\\s+", " ");
+      if (message.contains(expectedMessage)) {
+        // The test's report then has the current size of the issue.
+        System.out.println("expected failure: " + message);
         return;
       }
       throw new AssertionError(

@@ -139,7 +139,7 @@ final class SessionMemoryTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the close code of the bystander")
+  @ExpectedFailure(message = "of the bystander] expected: 0 but was: 1012")
   void keepsABystanderOpenOnAStalledLinkWhenTheOwnerExceedsItsBudget() {
     FakeClient bystander = FakeClient.openPlain(gateway);
     fleet.runUntil(() -> !fleet.object.outputs.isEmpty());

@@ -3,7 +3,6 @@ package dev.tenure.core.storage.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Position;
-import dev.tenure.testing.ExpectedFailure;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -23,12 +22,14 @@ class ExpiredRequestsTest {
         .allMatch(index -> state.isIdempotencyKeyExpired("user", "key-" + index));
   }
 
+  /**
+   * A bounded table cannot keep every key, and a new key must not count as expired in its place.
+   */
   @Test
-  @ExpectedFailure(message = "the first key is remembered")
-  void remembersAKeyAfterAnyNumberOfLaterKeys() {
-    assertThat(state.isIdempotencyKeyExpired("user", "key-0"))
-        .as("the first key is remembered")
-        .isTrue();
+  void takesAForgottenKeyForANewOne() {
+    assertThat(state.isIdempotencyKeyExpired("user", "key-0")).isFalse();
+    assertThat(IntStream.range(100_000, 200_000))
+        .noneMatch(index -> state.isIdempotencyKeyExpired("user", "key-" + index));
   }
 
   @Test

@@ -1,10 +1,10 @@
 package dev.tenure.e2e.objectapi;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tenure.e2e.gateway.RawConnection;
 import dev.tenure.harness.cluster.ClusterOptions;
+import dev.tenure.harness.cluster.LocalNode;
 import dev.tenure.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -44,35 +44,21 @@ class RunawayHandlerTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the node survives an allocation inside the JDK")
+  @ExpectedFailure(message = "the node has exhausted its heap")
   void failsOnlyTheHandlerThatAllocatesInsideTheJdk(@TempDir Path directory) throws IOException {
-    try (var cluster = new BulkCluster(new ClusterOptions(directory).setNodeCount(1));
-        RawConnection connection = RawConnection.connect(cluster.nodes.getNodes().getFirst())) {
-      connection.writeRequest("POST /objects/bulk/leaking/allocate-in-jdk/2000000000", "");
-
-      assertThatCode(connection::readReplyHead)
-          .as("the node survives an allocation inside the JDK")
-          .doesNotThrowAnyException();
+    try (var cluster = new BulkCluster(new ClusterOptions(directory).setNodeCount(1))) {
+      checkNodeSurvives(cluster, "allocate-in-jdk/2000000000");
     }
   }
 
   @Test
-  @ExpectedFailure(message = "the node survives a field that keeps growing")
+  @ExpectedFailure(message = "the node has exhausted its heap")
   void failsOnlyTheObjectWhoseFieldKeepsGrowing(@TempDir Path directory) throws IOException {
     var options =
         new ClusterOptions(directory).setNodeCount(1).addNodeArguments("--handler-timeout", "10m");
     try (var cluster = new BulkCluster(options)) {
       for (int count = 0; count < 1000; count++) {
-        assertThatCode(
-                () -> {
-                  try (var connection =
-                      RawConnection.connect(cluster.nodes.getNodes().getFirst())) {
-                    connection.writeRequest("POST /objects/bulk/leaking/cache/50", "");
-                    connection.readReplyHead();
-                  }
-                })
-            .as("the node survives a field that keeps growing")
-            .doesNotThrowAnyException();
+        checkNodeSurvives(cluster, "cache/50");
       }
     }
   }
@@ -97,6 +83,21 @@ class RunawayHandlerTest {
       }
       assertThat(cluster.runCommand("leaking", "/allocate-matrix/2000")).isEqualTo(100);
       assertThat(cluster.runCommand("leaking", "/discard/1000")).isEqualTo(100);
+    }
+  }
+
+  /** Any other failure of the request than the node's exit for its heap is thrown as it is. */
+  private static void checkNodeSurvives(BulkCluster cluster, String path) throws IOException {
+    LocalNode node = cluster.nodes.getNodes().getFirst();
+    try (var connection = RawConnection.connect(node)) {
+      connection.writeRequest("POST /objects/bulk/leaking/" + path, "");
+      connection.readReplyHead();
+    } catch (IOException e) {
+      node.waitForExit();
+      if (node.readLog().contains("java.lang.OutOfMemoryError")) {
+        throw new AssertionError("the node has exhausted its heap", e);
+      }
+      throw e;
     }
   }
 }

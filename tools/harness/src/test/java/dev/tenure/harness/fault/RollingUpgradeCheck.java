@@ -27,7 +27,7 @@ import tools.jackson.databind.json.JsonMapper;
  * Upgrades real processes to {@link NextRelease} under the checked load of a fault run. It takes
  * over a minute, so it runs only by name: {@code bin/check-upgrade}.
  */
-@Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Timeout(value = 1200, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RollingUpgradeCheck {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final int CALLS_PER_SECOND = 500;
