@@ -24,7 +24,7 @@ class UpgradeScenarioTest {
   private final BucketStore bucket = cluster.getFleet().getBucket();
   private final List<SimulatedNode> oldNodes = List.copyOf(cluster.getNodes());
 
-  private enum OldRelease {
+  enum OldRelease {
     WITHOUT_MEMBER_VERSIONS,
     WITHOUT_PERMITS
   }
