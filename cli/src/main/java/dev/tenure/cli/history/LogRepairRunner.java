@@ -3,7 +3,7 @@ package dev.tenure.cli.history;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.Output;
 import dev.tenure.core.model.IncarnationId;
-import dev.tenure.core.object.salvage.LogRepair;
+import dev.tenure.core.storage.maintenance.LogRepair;
 import dev.tenure.node.common.OperatorException;
 import org.jspecify.annotations.Nullable;
 

@@ -10,7 +10,7 @@ import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryReader;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryStore;
-import dev.tenure.core.storage.maintenance.ReachableBlobs;
+import dev.tenure.core.storage.history.ReachableBlobs;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.simulation.port.BucketFaults;

@@ -11,7 +11,7 @@ import dev.tenure.core.cluster.recovery.RecoveryStatus;
 import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
-import dev.tenure.core.object.salvage.LogRepair;
+import dev.tenure.core.storage.maintenance.LogRepair;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.objects.BucketAccess;
 import dev.tenure.simulation.port.BucketStore;

@@ -13,7 +13,7 @@ import dev.tenure.core.storage.history.HeadStatus;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryPoint;
-import dev.tenure.core.storage.maintenance.HistoryVerifier;
+import dev.tenure.core.storage.history.HistoryVerifier;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.objects.BucketAccess;

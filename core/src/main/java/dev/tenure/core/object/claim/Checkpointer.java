@@ -95,7 +95,6 @@ final class Checkpointer {
 
   private int schemaVersion;
   private ErasureLimit purgeLimit = ErasureLimit.NONE;
-  private MemoryPurpose historyPurpose = MemoryPurpose.HISTORY;
   private long stateBytes;
   private @Nullable Pending<Boolean> headWrite;
 
@@ -182,13 +181,8 @@ final class Checkpointer {
     return new History(objectKey, getHead().manifest(), runs);
   }
 
-  /** Returns what the earlier states of this object are charged to. */
-  MemoryPurpose getHistoryPurpose() {
-    return historyPurpose;
-  }
-
   void setHistoryPurpose(MemoryPurpose purpose) {
-    historyPurpose = purpose;
+    retention.setHistoryPurpose(purpose);
   }
 
   Position getLastPosition() {
@@ -278,8 +272,7 @@ final class Checkpointer {
     Consumer<Manifest> next =
         snapshot == null
             ? callback
-            : manifest ->
-                retention.cutHistory(createTrimmer(uploader, manifest), snapshot, callback);
+            : manifest -> retention.cutHistory(uploader, manifest, snapshot, callback);
     if (request.wakeUp().writesEntry()) {
       ResidentFactory<?> factory = ownership.getHost().factory();
       factory.writeWakeUp(objectId, request.wakeUp().indexedMillis(), () -> uploaded.await(next));
@@ -295,18 +288,18 @@ final class Checkpointer {
   void writePurge(PurgeRequest request, Consumer<HistoryResult<Boolean>> callback) {
     HistoryStore store = ownership.getHost().backgroundStore();
     Head head = getHead();
-    createTrimmer(createUploader(store), head.manifest())
-        .purgeThrough(
-            Math.min(request.sequence(), head.getLastPosition().sequence()),
-            HistoryResult.chain(
-                callback,
-                manifest ->
-                    replaceHead(
-                        store,
-                        head.advance(manifest, 0).raiseErasureLimit(request.limit()),
-                        null,
-                        false,
-                        isWritten -> callback.accept(new Success<>(isWritten)))));
+    long sequence = Math.min(request.sequence(), head.getLastPosition().sequence());
+    Consumer<Manifest> write =
+        manifest -> {
+          Head purged = head.advance(manifest, 0).raiseErasureLimit(request.limit());
+          replaceHead(
+              store, purged, null, false, isWritten -> callback.accept(new Success<>(isWritten)));
+        };
+    retention.rewriteHistory(
+        createUploader(store),
+        head.manifest(),
+        (rewriter, next) -> rewriter.purgeThrough(sequence, true, next),
+        HistoryResult.chain(callback, write));
   }
 
   /** Replaces the head with a tombstone. The result is false if another writer has the head. */
@@ -316,11 +309,6 @@ final class Checkpointer {
 
   private BlobUploader createUploader(HistoryStore store) {
     return new BlobUploader(store, config, objectKey, getHead().revision());
-  }
-
-  private HistoryTrimmer createTrimmer(BlobUploader uploader, Manifest manifest) {
-    var history = new History(objectKey, manifest);
-    return new HistoryTrimmer(ownership.getHost(), uploader, objectId, history, historyPurpose);
   }
 
   private void replaceHead(

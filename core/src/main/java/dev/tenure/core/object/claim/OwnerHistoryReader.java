@@ -118,8 +118,7 @@ record OwnerHistoryReader(
     if (failIfDeleted(callback)) {
       return;
     }
-    var memory =
-        ownership.getHost().createLoadMemory(getObjectId(), checkpointer.getHistoryPurpose());
+    var memory = ownership.getHost().createLoadMemory(getObjectId(), retention.getHistoryPurpose());
     memory.releaseWhileBlobsAreUnreadable();
     memory.setExpiryCondition(isExpired);
     this.<ObjectState>read(

@@ -1,12 +1,13 @@
 package dev.tenure.core.storage.history;
 
+import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.Pending;
-import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Runs an asynchronous operation on each item of a list, with bounded concurrency. Operations may
@@ -14,26 +15,8 @@ import java.util.function.Consumer;
  *
  * <p>Thread: the event loop.
  */
-public final class Parallel<I, T> {
-  private final List<I> items;
-  private final int maxConcurrency;
-  private final BiConsumer<I, Consumer<HistoryResult<T>>> operation;
-  private final Consumer<HistoryResult<List<T>>> callback;
-  private final TreeMap<Integer, T> valuesByIndex = new TreeMap<>();
-  private int startedCount;
-  private boolean starting;
-  private boolean finished;
-
-  private Parallel(
-      List<I> items,
-      int maxConcurrency,
-      BiConsumer<I, Consumer<HistoryResult<T>>> operation,
-      Consumer<HistoryResult<List<T>>> callback) {
-    this.items = items;
-    this.maxConcurrency = maxConcurrency;
-    this.operation = operation;
-    this.callback = callback;
-  }
+public final class Parallel {
+  private Parallel() {}
 
   /** Reports the values in the order of {@code items}, or the first failure. */
   public static <I, T> void map(
@@ -41,7 +24,29 @@ public final class Parallel<I, T> {
       int maxConcurrency,
       BiConsumer<I, Consumer<HistoryResult<T>>> operation,
       Consumer<HistoryResult<List<T>>> callback) {
-    new Parallel<>(items, maxConcurrency, operation, callback).startOperations();
+    var valuesByIndex = new TreeMap<Integer, T>();
+    var result = new Pending<HistoryResult<List<T>>>();
+    // After a failure, the operations that are still in progress keep the map reachable.
+    result.await(_ -> valuesByIndex.clear());
+    result.await(callback);
+    BiConsumer<Integer, Runnable> runItem =
+        (index, onDone) -> {
+          Consumer<T> addValue =
+              value -> {
+                if (!result.isComplete()) {
+                  valuesByIndex.put(index, value);
+                  onDone.run();
+                }
+              };
+          if (!result.isComplete()) {
+            operation.accept(items.get(index), HistoryResult.chain(result::complete, addValue));
+          }
+        };
+    Countdown.runAll(
+        IntStream.range(0, items.size()).boxed().toList(),
+        maxConcurrency,
+        runItem,
+        () -> result.complete(new Success<>(List.copyOf(valuesByIndex.values()))));
   }
 
   /** Runs two operations at once, and reports their combined values or the first failure. */
@@ -59,44 +64,5 @@ public final class Parallel<I, T> {
                 firstResult.await(
                     HistoryResult.chain(
                         onFailure, firstValue -> next.accept(firstValue, secondValue)))));
-  }
-
-  private void startOperations() {
-    if (starting) {
-      return;
-    }
-    starting = true;
-    while (!finished
-        && startedCount < items.size()
-        && startedCount - valuesByIndex.size() < maxConcurrency) {
-      int index = startedCount++;
-      operation.accept(items.get(index), result -> handleResult(index, result));
-    }
-    starting = false;
-    if (valuesByIndex.size() == items.size()) {
-      finish(new Success<>(List.copyOf(valuesByIndex.values())));
-    }
-  }
-
-  private void handleResult(int index, HistoryResult<T> result) {
-    if (finished) {
-      return;
-    }
-    switch (result) {
-      case Success<T>(T value) -> {
-        valuesByIndex.put(index, value);
-        startOperations();
-      }
-      case Failure<T> failure -> finish(failure.retype());
-    }
-  }
-
-  private void finish(HistoryResult<List<T>> result) {
-    if (!finished) {
-      finished = true;
-      // After a failure, the operations that are still in progress keep this reachable.
-      valuesByIndex.clear();
-      callback.accept(result);
-    }
   }
 }

@@ -21,6 +21,7 @@ import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.Manifest;
 import dev.tenure.core.storage.history.Parallel;
+import dev.tenure.core.storage.history.ReachableBlobs;
 import dev.tenure.core.storage.history.SnapshotRef;
 import dev.tenure.core.storage.history.StoredHead;
 import java.util.ArrayList;

@@ -16,6 +16,7 @@ import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.history.HistoryStore;
+import dev.tenure.core.storage.history.HistoryVerifier;
 import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.core.storage.history.Manifest;

@@ -1,13 +1,6 @@
-package dev.tenure.core.storage.maintenance;
+package dev.tenure.core.storage.history;
 
 import dev.tenure.core.model.ObjectKey;
-import dev.tenure.core.storage.history.HistoryKeys;
-import dev.tenure.core.storage.history.HistoryReader;
-import dev.tenure.core.storage.history.HistoryResult;
-import dev.tenure.core.storage.history.HistoryStore;
-import dev.tenure.core.storage.history.IndexEntry;
-import dev.tenure.core.storage.history.Manifest;
-import dev.tenure.core.storage.history.SnapshotRef;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

@@ -1,4 +1,4 @@
-package dev.tenure.core.object.salvage;
+package dev.tenure.core.storage.maintenance;
 
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.model.Countdown;

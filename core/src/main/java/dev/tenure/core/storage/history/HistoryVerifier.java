@@ -1,18 +1,9 @@
-package dev.tenure.core.storage.maintenance;
+package dev.tenure.core.storage.history;
 
 import static dev.tenure.core.storage.history.HistoryResult.chain;
 
 import dev.tenure.api.Position;
-import dev.tenure.core.storage.history.History;
-import dev.tenure.core.storage.history.HistoryKeys;
-import dev.tenure.core.storage.history.HistoryReader;
-import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryResult.Success;
-import dev.tenure.core.storage.history.HistoryStore;
-import dev.tenure.core.storage.history.Manifest;
-import dev.tenure.core.storage.history.Parallel;
-import dev.tenure.core.storage.history.RecordRun;
-import dev.tenure.core.storage.history.SnapshotRef;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.SnapshotEncoder;
 import dev.tenure.core.storage.state.StateSnapshot;
