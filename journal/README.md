@@ -14,6 +14,7 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 - [The baseline](decisions/baseline.md)
 - [Design review](decisions/design-review.md)
 - [Class cycles](decisions/class-cycles.md)
+- [One writer of heads, and one judge of positions](decisions/head-committer.md)
 - [The core loop: sockets and handlers on one thread](decisions/core-loop.md)
 - [Shards over one log](decisions/shards.md)
 - [Handlers on the loop, or mailboxes on a pool](decisions/handler-threads.md)
