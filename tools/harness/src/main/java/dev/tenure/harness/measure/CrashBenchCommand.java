@@ -80,7 +80,12 @@ public final class CrashBenchCommand implements Callable<Integer> {
 
   private boolean measureCrash(LocalCluster cluster, GeneratorProcesses generators)
       throws IOException, InterruptedException {
+    long setUpStartNanos = System.nanoTime();
     long crashNanos = generators.startLoad() + LOAD_BEFORE_CRASH.toNanos();
+    System.err.printf(
+        "the set-up took %d s; the crash follows in %d s%n",
+        TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - setUpStartNanos),
+        TimeUnit.NANOSECONDS.toSeconds(crashNanos - System.nanoTime()));
     if (partitionsCpus) {
       divideCpus().confineProcesses(new Deployment.Cluster(cluster).listPids());
     }
