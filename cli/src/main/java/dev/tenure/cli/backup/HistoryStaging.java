@@ -94,6 +94,16 @@ final class HistoryStaging {
     }
 
     @Override
+    public void getRange(String key, long offset, int length, Consumer<GetResult> callback) {
+      byte[] body = stagedBlobs.get(key);
+      if (body == null) {
+        super.getRange(key, offset, length, callback);
+      } else {
+        callback.accept(new Found(body, key).selectRange(offset, length));
+      }
+    }
+
+    @Override
     public void putConditionally(
         String key, @Nullable String expectedEtag, byte[] body, Consumer<PutResult> callback) {
       stagedBlobs.put(key, body);

@@ -18,6 +18,11 @@ public abstract class ForwardingBucket implements Bucket {
   }
 
   @Override
+  public void getRange(String key, long offset, int length, Consumer<GetResult> callback) {
+    source.getRange(key, offset, length, callback);
+  }
+
+  @Override
   public void putConditionally(
       String key, @Nullable String expectedEtag, byte[] body, Consumer<PutResult> callback) {
     source.putConditionally(key, expectedEtag, body, callback);

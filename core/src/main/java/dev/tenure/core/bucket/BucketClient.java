@@ -55,6 +55,9 @@ public final class BucketClient {
   /** A failed read discards its caller's progress, so it waits out a shorter outage. */
   private static final long LONG_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** The body of a second attempt has no reservation of its own. */
+  private static final int MAX_HEDGED_RANGE_BYTES = 256 << 10;
+
   static final long NO_HEDGE = -1;
 
   /** Whether a slow attempt is worth a second request. */
@@ -319,9 +322,43 @@ public final class BucketClient {
       boolean failsInOutage,
       Consumer<Optional<Found>> onAnswer,
       Consumer<Failure> onFailure) {
-    var operation =
-        new Operation<>(
-            new Request(key, false, expectedBytes, READ_HEDGE_NANOS), createGet(key), onAnswer);
+    var request = new Request(key, false, expectedBytes, READ_HEDGE_NANOS);
+    tryRead(request, createGet(key), failsInOutage, onAnswer, onFailure);
+  }
+
+  /**
+   * Like {@link #tryGet}, for {@link Bucket#getRange}. The limiter counts {@code length}. It fails
+   * in a long outage, and sends no second attempt for a range of over {@link
+   * #MAX_HEDGED_RANGE_BYTES}.
+   */
+  public void tryGetRange(
+      String key,
+      long offset,
+      int length,
+      Consumer<Optional<Found>> onAnswer,
+      Consumer<Failure> onFailure) {
+    if (offset < 0 || length < 1) {
+      throw new IllegalArgumentException(
+          "a range needs offset >= 0 and length >= 1: key=%s, offset=%d, length=%d"
+              .formatted(key, offset, length));
+    }
+    long hedgeNanos = length > MAX_HEDGED_RANGE_BYTES ? NO_HEDGE : READ_HEDGE_NANOS;
+    tryRead(
+        new Request(key, false, length, hedgeNanos),
+        (target, listener) ->
+            target.getRange(key, offset, length, result -> completeGet(result, listener)),
+        true,
+        onAnswer,
+        onFailure);
+  }
+
+  private void tryRead(
+      Request request,
+      Attempt<Optional<Found>> attempt,
+      boolean failsInOutage,
+      Consumer<Optional<Found>> onAnswer,
+      Consumer<Failure> onFailure) {
+    var operation = new Operation<>(request, attempt, onAnswer);
     operation.onExhausted = onFailure;
     if (failsInOutage) {
       operation.scheduleOutageCheck(onFailure);

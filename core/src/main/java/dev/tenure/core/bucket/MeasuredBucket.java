@@ -24,6 +24,11 @@ record MeasuredBucket(Bucket target, RequestLimiter limiter, RequestQueue queue)
   }
 
   @Override
+  public void getRange(String key, long offset, int length, Consumer<GetResult> callback) {
+    target.getRange(key, offset, length, measureRequest(Kind.GET, key, 0, callback));
+  }
+
+  @Override
   public void putConditionally(
       String key, @Nullable String expectedEtag, byte[] body, Consumer<PutResult> callback) {
     target.putConditionally(

@@ -172,6 +172,11 @@ public final class BucketGuard {
     }
 
     @Override
+    public void getRange(String key, long offset, int length, Consumer<GetResult> callback) {
+      sendUnlessLost(callback::accept, () -> target.getRange(key, offset, length, callback));
+    }
+
+    @Override
     public void putConditionally(
         String key, @Nullable String expectedEtag, byte[] body, Consumer<PutResult> callback) {
       sendUnlessLost(

@@ -1,5 +1,6 @@
 package dev.tenure.core.port;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,18 @@ public interface Bucket {
                     : result));
   }
 
+  /**
+   * Reads {@code length} bytes, at least 1, from {@code offset} on. The result has fewer, or none,
+   * if the body ends before. Its ETag may be empty. The default transfers the whole body.
+   */
+  default void getRange(String key, long offset, int length, Consumer<GetResult> callback) {
+    get(
+        key,
+        result ->
+            callback.accept(
+                result instanceof Found found ? found.selectRange(offset, length) : result));
+  }
+
   /** Writes if the key has {@code expectedEtag}, or, if that is null, if the key is absent. */
   void putConditionally(
       String key, @Nullable String expectedEtag, byte[] body, Consumer<PutResult> callback);
@@ -56,7 +69,14 @@ public interface Bucket {
 
   sealed interface DeleteResult {}
 
-  record Found(byte[] body, String etag) implements GetResult {}
+  record Found(byte[] body, String etag) implements GetResult {
+    /** Returns what {@link Bucket#getRange} reads of this whole body. */
+    public Found selectRange(long offset, int length) {
+      int start = (int) Math.min(offset, body.length);
+      return new Found(
+          Arrays.copyOfRange(body, start, start + Math.min(length, body.length - start)), etag);
+    }
+  }
 
   record TooLarge(long byteCount) implements BoundedResult {}
 

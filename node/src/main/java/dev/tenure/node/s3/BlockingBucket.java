@@ -26,6 +26,12 @@ public final class BlockingBucket {
     return BlockingBucket.<GetResult>start(callback -> bucket.get(key, callback)).join();
   }
 
+  public GetResult getRange(String key, long offset, int length) {
+    return BlockingBucket.<GetResult>start(
+            callback -> bucket.getRange(key, offset, length, callback))
+        .join();
+  }
+
   public PutResult put(String key, @Nullable String expectedEtag, byte[] body) {
     return putConcurrently(key, expectedEtag, List.of(body)).getFirst();
   }

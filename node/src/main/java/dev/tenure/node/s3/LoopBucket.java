@@ -22,6 +22,11 @@ public record LoopBucket(Bucket pool, Executor loop) implements Bucket {
   }
 
   @Override
+  public void getRange(String key, long offset, int length, Consumer<GetResult> callback) {
+    pool.getRange(key, offset, length, bindToLoop(callback));
+  }
+
+  @Override
   public void putConditionally(
       String key, @Nullable String expectedEtag, byte[] body, Consumer<PutResult> callback) {
     pool.putConditionally(key, expectedEtag, body, bindToLoop(callback));

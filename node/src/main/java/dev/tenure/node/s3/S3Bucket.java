@@ -104,6 +104,17 @@ public final class S3Bucket implements Bucket {
   }
 
   @Override
+  public void getRange(String key, long offset, int length, Consumer<GetResult> callback) {
+    submit(
+        "get",
+        key,
+        0,
+        (s3, attempt) -> s3.getRange(key, offset, length, attempt),
+        failure -> failure,
+        callback);
+  }
+
+  @Override
   public void putConditionally(
       String key, @Nullable String expectedEtag, byte[] body, Consumer<PutResult> callback) {
     Call<PutResult> call = (s3, attempt) -> s3.put(key, expectedEtag, body, attempt);

@@ -65,6 +65,42 @@ record S3Requests(
     return client.send(call, attempt).thenApply(response -> toGetResult(key, response));
   }
 
+  CompletableFuture<GetResult> getRange(String key, long offset, int length, Attempt attempt) {
+    var headers = Map.of("range", "bytes=" + offset + "-" + (offset + length - 1));
+    var call =
+        new Call(HttpMethod.GET, addPrefix(key), Map.of(), headers, S3Client.NO_BODY, length);
+    return client
+        .send(call, attempt)
+        .thenApply(response -> toRangeResult(key, offset, length, response));
+  }
+
+  /** HTTP lets a server answer a range with the whole body and 200 (RFC 9110, section 14.2). */
+  private GetResult toRangeResult(String key, long offset, int length, Response response) {
+    if (response.status() == 416) {
+      return new Found(S3Client.NO_BODY, "");
+    }
+    String range = response.headers().get(HttpHeaderNames.CONTENT_RANGE);
+    return switch (toGetResult(key, response)) {
+      case Found whole when response.status() == 200 -> whole.selectRange(offset, length);
+      case Found part when isRequestedRange(range, offset, length, part.body().length) -> part;
+      case Found _, TooLarge _ ->
+          new Failure(
+              response.status(),
+              "the store has not answered the range: offset=%d, length=%d, Content-Range=%s"
+                  .formatted(offset, length, range));
+      case GetResult other -> other;
+    };
+  }
+
+  /** A body may be shorter than {@code length} only if it ends with the object. */
+  private static boolean isRequestedRange(
+      @Nullable String range, long offset, int length, int bodyLength) {
+    long end = offset + bodyLength;
+    String prefix = "bytes " + offset + "-" + (end - 1) + "/";
+    return range != null
+        && (bodyLength == length ? range.startsWith(prefix) : range.equals(prefix + end));
+  }
+
   private BoundedResult toGetResult(String key, Response response) {
     if (!response.isSuccessful()) {
       Failure failure = S3Documents.parseError(response);

@@ -46,8 +46,23 @@ public final class SimulatedBucket implements Bucket {
 
   @Override
   public void get(String key, Consumer<GetResult> callback) {
-    new Request<>("GET", key, callback, callback::accept)
-        .read(() -> hasPrefix(key, faults.errorPagePrefix) ? ERROR_PAGE : store.get(key));
+    new Request<>("GET", key, callback, callback::accept).read(() -> readBody(key));
+  }
+
+  @Override
+  public void getRange(String key, long offset, int length, Consumer<GetResult> callback) {
+    var request = new Request<>("GET", key, callback, callback::accept);
+    request.maxDownloadBytes = length;
+    request.read(
+        () ->
+            switch (readBody(key)) {
+              case Found found -> found.selectRange(offset, length);
+              case GetResult other -> other;
+            });
+  }
+
+  private GetResult readBody(String key) {
+    return hasPrefix(key, faults.errorPagePrefix) ? ERROR_PAGE : store.get(key);
   }
 
   @Override
@@ -107,6 +122,7 @@ public final class SimulatedBucket implements Bucket {
     private final String kind;
     private long segmentBytes;
     private long uploadBytes;
+    private int maxDownloadBytes = Integer.MAX_VALUE;
 
     Request(String method, String key, Consumer<T> onResult, Consumer<Failure> onFailure) {
       this.method = method;
@@ -160,7 +176,10 @@ public final class SimulatedBucket implements Bucket {
         return;
       }
       byte[] body = method.equals("GET") ? store.findBody(key) : null;
-      long byteCount = body == null ? uploadBytes : store.getUsage().weighBody(key, body.length);
+      long byteCount =
+          body == null
+              ? uploadBytes
+              : store.getUsage().weighBody(key, Math.min(body.length, maxDownloadBytes));
       capacity.enqueueRequest(isWrite, byteCount, onServed, this::fail);
     }
 

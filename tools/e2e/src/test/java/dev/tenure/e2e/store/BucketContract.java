@@ -28,6 +28,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What Amazon S3 documents, seen through the bucket port. A subclass states where it differs. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -104,6 +106,25 @@ abstract class BucketContract {
     assertThat(bucket.delete("delete")).isEqualTo(new Deleted());
     assertThat(bucket.get("delete")).isEqualTo(new Absent());
     put("delete", null, "second");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, 10, 0123456789",
+    "0, 1, 0",
+    "3, 4, 3456",
+    "9, 1, 9",
+    "7, 99, 789",
+    "10, 1, ''",
+    "99, 5, ''"
+  })
+  void readsARangeUpToTheEndOfTheBody(long offset, int length, String expected) {
+    String key = "range-" + offset + "-" + length;
+    assertThat(bucket.getRange(key, offset, length)).isEqualTo(new Absent());
+    put(key, null, "0123456789");
+    assertThat(bucket.getRange(key, offset, length))
+        .isInstanceOfSatisfying(
+            Found.class, found -> assertThat(found.body()).asString(UTF_8).isEqualTo(expected));
   }
 
   @Test
