@@ -22,6 +22,7 @@ import dev.tenure.core.model.Verdict;
 import dev.tenure.core.port.Bucket.Found;
 import dev.tenure.core.storage.history.HistoryFuzzTargets;
 import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.core.storage.run.RunFuzzTargets;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.ByteWriter;
@@ -56,6 +57,7 @@ final class FuzzTargets {
 
   static List<FuzzTarget> list() {
     List<FuzzTarget> targets = new ArrayList<>(HistoryFuzzTargets.list());
+    targets.addAll(RunFuzzTargets.list());
     targets.addAll(
         List.of(
             createClientFrames(),
