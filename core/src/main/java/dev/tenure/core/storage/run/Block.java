@@ -36,7 +36,8 @@ final class Block {
       int start = reader.skip(reader.readLength());
       int end = reader.getIndex();
       if (index > 0
-          && Arrays.compareUnsigned(content, previousStart, previousEnd, content, start, end) >= 0) {
+          && Arrays.compareUnsigned(content, previousStart, previousEnd, content, start, end)
+              >= 0) {
         throw new MalformedDataException("the key of entry " + index + " is out of order");
       }
       previousStart = start;
@@ -92,7 +93,9 @@ final class Block {
     return reader.readByte() >= DELETED_GAP_FLAG;
   }
 
-  /** Returns the index of the last entry below {@code key}, or at it if {@code isInclusive}; or -1. */
+  /**
+   * Returns the index of the last entry below {@code key}, or at it if {@code isInclusive}; or -1.
+   */
   int findFloor(byte[] key, boolean isInclusive) {
     int low = 0;
     int high = offsets.length;

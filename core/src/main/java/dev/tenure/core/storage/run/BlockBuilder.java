@@ -69,7 +69,8 @@ final class BlockBuilder {
       }
       if (compressedBytes == content.size()) {
         int offset = part.getSize() - storedBytes;
-        extent = new Extent(offset, storedBytes, compressedBytes, entryCount, (int) checksum.getValue());
+        extent =
+            new Extent(offset, storedBytes, compressedBytes, entryCount, (int) checksum.getValue());
       }
     }
     return Step.DONE;

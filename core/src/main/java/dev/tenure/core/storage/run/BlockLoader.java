@@ -56,7 +56,11 @@ final class BlockLoader {
    * @param window returns what a miss fetches, which contains the extent; null for just that
    */
   Step loadBlock(
-      Slot slot, int partIndex, Extent extent, boolean fillsCache, Supplier<@Nullable Range> window) {
+      Slot slot,
+      int partIndex,
+      Extent extent,
+      boolean fillsCache,
+      Supplier<@Nullable Range> window) {
     if (slot.partIndex != partIndex || !extent.equals(slot.extent)) {
       clearSlot(slot);
       if (!session.tryReserve(Block.getHeapBytes(extent))) {

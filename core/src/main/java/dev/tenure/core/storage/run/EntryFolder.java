@@ -73,7 +73,8 @@ final class EntryFolder {
     reservedBytes += byteCount;
     session.addWork(100 + byteCount / 4);
     Slice value = isPatch ? Patch.combine(base, patch.value()) : Patch.apply(base, patch.value());
-    result = new RunEntry(patch.key(), isPatch ? Kind.PATCH : Kind.PUT, patch.position(), value, false);
+    result =
+        new RunEntry(patch.key(), isPatch ? Kind.PATCH : Kind.PUT, patch.position(), value, false);
     session.release(previousBytes);
     reservedBytes = byteCount;
     return true;

@@ -24,7 +24,11 @@ record Extent(int offset, int storedBytes, int contentBytes, int entryCount, int
   static Extent read(ByteReader reader) {
     var extent =
         new Extent(
-            readCount(reader), readCount(reader), readCount(reader), readCount(reader), reader.readInt());
+            readCount(reader),
+            readCount(reader),
+            readCount(reader),
+            readCount(reader),
+            reader.readInt());
     if (extent.entryCount > extent.contentBytes) {
       throw new MalformedDataException("more entries than bytes in " + extent);
     }

@@ -10,8 +10,8 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects the frames of one part at a time, and joins them in steps. A part starts and ends like an
- * {@link dev.tenure.core.bucket.Envelope}, so whatever copies a blob can check it as a whole.
+ * Collects the frames of one part at a time, and joins them in steps. A part starts and ends like
+ * an {@link dev.tenure.core.bucket.Envelope}, so whatever copies a blob can check it as a whole.
  */
 final class PartBuilder {
   private static final byte[] HEADER = {'T', 'N', 'R', 'N', FormatVersion.V6};
@@ -79,7 +79,8 @@ final class PartBuilder {
   }
 
   RunPart takePart(String key) {
-    var part = new RunPart(key, Objects.requireNonNull(body), Objects.requireNonNull(bodyReservation));
+    var part =
+        new RunPart(key, Objects.requireNonNull(body), Objects.requireNonNull(bodyReservation));
     body = null;
     bodyReservation = null;
     joinedBytes = 0;

@@ -9,8 +9,8 @@ import java.util.HexFormat;
  * Appends and overwrites of a value that their writer has not read. Since an overwrite lies within
  * the value, any sequence of them equals one append, followed by disjoint overwrites.
  *
- * <p>The encoding is an int with the length of the overwrites; each overwrite in ascending order, as
- * its offset and its bytes; and the suffix. So appending to the encoding appends to the value.
+ * <p>The encoding is an int with the length of the overwrites; each overwrite in ascending order,
+ * as its offset and its bytes; and the suffix. So appending to the encoding appends to the value.
  */
 public final class Patch {
   private static final int HEADER_BYTES = Integer.BYTES;
@@ -98,7 +98,8 @@ public final class Patch {
   static RunFailure describeDamage(RunEntry patch, MalformedDataException cause) {
     return new RunFailure.Damaged(
         "cannot apply the patch of position %s to the key 0x%s: %s"
-            .formatted(patch.position(), HexFormat.of().formatHex(patch.key()), cause.getMessage()));
+            .formatted(
+                patch.position(), HexFormat.of().formatHex(patch.key()), cause.getMessage()));
   }
 
   private static void writeOverwrite(ByteWriter writer, int offset, Slice bytes) {
@@ -132,7 +133,8 @@ public final class Patch {
       long nextOffset = reader.readVarint();
       if (nextOffset < getEnd() || nextOffset > Extent.MAX_BYTES) {
         throw new MalformedDataException(
-            "an overwrite at offset %d follows one that ends at %d".formatted(nextOffset, getEnd()));
+            "an overwrite at offset %d follows one that ends at %d"
+                .formatted(nextOffset, getEnd()));
       }
       offset = (int) nextOffset;
       int length = reader.readLength();

@@ -49,7 +49,9 @@ final class ReadAhead {
     return loader.createRange(partIndex, start, end);
   }
 
-  /** Counts a block that the scan has reached. If it was fetched, keeps the next fetch in flight. */
+  /**
+   * Counts a block that the scan has reached. If it was fetched, keeps the next fetch in flight.
+   */
   void recordBlock(Block directory, int partIndex, Block index, int blockIndex, Extent extent) {
     consumedBytes += extent.storedBytes();
     Fetch last = null;
@@ -94,7 +96,9 @@ final class ReadAhead {
 
   /** Returns a negative count if {@code extent} follows {@code fetch}. */
   private int countBytesPast(Fetch fetch, Extent extent) {
-    return direction > 0 ? fetch.getEnd() - extent.getEnd() : extent.offset() - fetch.range.offset();
+    return direction > 0
+        ? fetch.getEnd() - extent.getEnd()
+        : extent.offset() - fetch.range.offset();
   }
 
   private boolean isNeeded(Block spans, int spanIndex) {
@@ -107,7 +111,8 @@ final class ReadAhead {
 
   private long getTargetBytes() {
     double share = (double) runBytes / (double) Math.max(1, session.openRunBytes);
-    long maxBytes = Math.min((long) (share * MAX_SESSION_BYTES), MIN_BYTES + GROWTH_FACTOR * consumedBytes);
+    long maxBytes =
+        Math.min((long) (share * MAX_SESSION_BYTES), MIN_BYTES + GROWTH_FACTOR * consumedBytes);
     return Math.max(MIN_BYTES, maxBytes);
   }
 }

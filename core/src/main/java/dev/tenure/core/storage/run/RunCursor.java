@@ -197,7 +197,8 @@ final class RunCursor implements LayerCursor {
     Block block = data.getBlock();
     if (block.compareKey(0, span.firstKey()) != 0
         || block.compareKey(block.getEntryCount() - 1, span.lastKey()) != 0) {
-      throw new MalformedDataException("the block of " + span.extent() + " has other keys than its span");
+      throw new MalformedDataException(
+          "the block of " + span.extent() + " has other keys than its span");
     }
     return block;
   }
@@ -247,6 +248,7 @@ final class RunCursor implements LayerCursor {
 
   private Step reportDamage(MalformedDataException cause) {
     return session.fail(
-        new RunFailure.Damaged("cannot read the run %s: %s".formatted(run.name(), cause.getMessage())));
+        new RunFailure.Damaged(
+            "cannot read the run %s: %s".formatted(run.name(), cause.getMessage())));
   }
 }

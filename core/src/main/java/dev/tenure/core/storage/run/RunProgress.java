@@ -45,6 +45,8 @@ public final class RunProgress {
   /** Returns the run once it is complete. A run without entries has no part, and no reference. */
   public Optional<RunRef> findRun() {
     return Optional.ofNullable(directory)
-        .map(extent -> new RunRef(name, parts.size(), extent, entryCount, contentBytes, storedBytes));
+        .map(
+            extent ->
+                new RunRef(name, parts.size(), extent, entryCount, contentBytes, storedBytes));
   }
 }

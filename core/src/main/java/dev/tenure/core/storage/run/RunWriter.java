@@ -41,7 +41,9 @@ public final class RunWriter implements AutoCloseable {
 
   /** After YIELD, the entry has not been added: pass it again. */
   public Step addEntry(RunEntry entry) {
-    if (lastKey == null ? entry.followsDeletedGap() : Arrays.compareUnsigned(lastKey, entry.key()) >= 0) {
+    if (lastKey == null
+        ? entry.followsDeletedGap()
+        : Arrays.compareUnsigned(lastKey, entry.key()) >= 0) {
       throw new IllegalArgumentException(
           "keys must ascend, and the first follows no deleted gap: key=0x%s"
               .formatted(HexFormat.of().formatHex(entry.key())));
@@ -54,7 +56,8 @@ public final class RunWriter implements AutoCloseable {
     if (step == Step.DONE
         && block.isEmpty()
         && (partContentBytes + entryBytes > layout.partBytes()
-            || index.getContentBytes() > Math.max(layout.blockBytes(), layout.partBytes() / INDEX_DIVISOR))) {
+            || index.getContentBytes()
+                > Math.max(layout.blockBytes(), layout.partBytes() / INDEX_DIVISOR))) {
       step = endPart(entry.followsDeletedGap(), false);
     }
     if (step != Step.DONE) {

@@ -144,12 +144,7 @@ public final class ObjectState extends StateView {
   }
 
   private void appendValue(byte[] key, byte[] suffix, Position position) {
-    Object current = values.get(key);
-    Object value =
-        current == null
-            ? suffix
-            : ExtentValue.from(current).append(suffix, 0, suffix.length, lineage);
-    values.put(key, value, position);
+    ValueEdits.appendValue(values, key, values.get(key), suffix, position, lineage);
   }
 
   /** A write changes several ranges of a database page in a row, and copies it only once. */
@@ -162,18 +157,8 @@ public final class ObjectState extends StateView {
       return;
     }
     byte[] key = Keys.encode(overwrite.key());
-    Object current = values.get(key);
-    int valueLength = current == null ? -1 : StoredValue.getLength(current);
-    if (current == null
-        || overwrite.offset() < 0
-        || overwrite.offset() > valueLength - overwrite.bytes().length) {
-      throw new IllegalArgumentException(
-          "an overwrite must lie within an existing value: offset=%d, byteCount=%d, valueLength=%d"
-              .formatted(overwrite.offset(), overwrite.bytes().length, valueLength));
-    }
     ExtentValue changed =
-        ExtentValue.from(current).overwrite((int) overwrite.offset(), overwrite.bytes());
-    values.put(key, changed, position);
+        ValueEdits.overwriteValue(values, key, values.get(key), overwrite, position);
     lastOverwritten =
         overwrite.bytes().length == 0 ? null : new Overwritten(overwrite.key(), changed);
   }

@@ -33,10 +33,13 @@ class CompactionPolicyTest {
   })
   void selectsAMerge(String sizes, int idleCount, long stateBytes, String expected) {
     List<Layer> layers =
-        Arrays.stream(sizes.split(" ")).<Layer>map(size -> new SizedLayer(Long.parseLong(size))).toList();
+        Arrays.stream(sizes.split(" "))
+            .<Layer>map(size -> new SizedLayer(Long.parseLong(size)))
+            .toList();
     var policy = new CompactionPolicy(4, sizes.startsWith("1 3") ? 8 : 16, 150);
 
-    assertThat(policy.selectMerge(layers, idleCount, stateBytes).map(this::describeInput).orElse(""))
+    assertThat(
+            policy.selectMerge(layers, idleCount, stateBytes).map(this::describeInput).orElse(""))
         .isEqualTo(expected);
   }
 

@@ -14,7 +14,9 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Blobs in memory, whose fetches end only in {@link #runSteps}, and the sessions that read them. */
+/**
+ * Blobs in memory, whose fetches end only in {@link #runSteps}, and the sessions that read them.
+ */
 public final class FakeBlobs implements BlockSource {
   public static final MemoryPurpose PURPOSE = MemoryPurpose.LOAD;
 

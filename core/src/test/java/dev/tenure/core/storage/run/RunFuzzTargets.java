@@ -110,7 +110,8 @@ public final class RunFuzzTargets {
     var directory = new ByteWriter();
     Extent indexExtent = appendBlock(part, index.toByteArray(), SPAN_COUNT);
     Block.writeEntry(directory, readSpan(reader, indexExtent, Slice.EMPTY).encodeEntry());
-    var run = new RunRef("run", 1, appendBlock(part, directory.toByteArray(), 1), 1, 1, part.size());
+    var run =
+        new RunRef("run", 1, appendBlock(part, directory.toByteArray(), 1), 1, 1, part.size());
     var blobs = new FakeBlobs(1, 64 << 20);
     blobs.bodies.put("run.0", part.toByteArray());
 
@@ -124,7 +125,9 @@ public final class RunFuzzTargets {
           pointReader.seek(new byte[] {key});
           isDone(blobs, session, pointReader::loadEntry, failures);
         }
-        for (int count = 0; isDone(blobs, session, scanner::advance, failures) && scanner.getEntry() != null; count++) {
+        for (int count = 0;
+            isDone(blobs, session, scanner::advance, failures) && scanner.getEntry() != null;
+            count++) {
           if (count > input.length) {
             throw new AssertionError("the scan does not end");
           }

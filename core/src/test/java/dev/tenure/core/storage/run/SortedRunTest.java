@@ -191,10 +191,12 @@ class SortedRunTest {
             .filter(index -> index % 100 > 0)
             .limit(20_000)
             .mapToObj(SortedRunTest::createKey)
-            .filter(key -> {
-              Slice filter = spans.getSpan(spans.findFloor(key, true)).filter();
-              return filter.length() > 0 && BloomFilter.mayContain(filter, BloomFilter.hashKey(key));
-            })
+            .filter(
+                key -> {
+                  Slice filter = spans.getSpan(spans.findFloor(key, true)).filter();
+                  return filter.length() > 0
+                      && BloomFilter.mayContain(filter, BloomFilter.hashKey(key));
+                })
             .count();
 
     assertThat(spans.getSpan(0).filter().length()).isPositive();
@@ -284,7 +286,10 @@ class SortedRunTest {
   @Test
   void refusesKeysThatDoNotAscend() {
     assertThatThrownBy(
-            () -> writeRun(TINY, Stream.of(createEntry("a", Kind.PUT, ""), createEntry("a", Kind.PUT, ""))))
+            () ->
+                writeRun(
+                    TINY,
+                    Stream.of(createEntry("a", Kind.PUT, ""), createEntry("a", Kind.PUT, ""))))
         .hasMessageContaining("keys must ascend");
   }
 
@@ -316,7 +321,8 @@ class SortedRunTest {
         if (entry == null) {
           return null;
         }
-        served.add(new String(entry.key(), ISO_8859_1) + Arrays.hashCode(entry.value().copyBytes()));
+        served.add(
+            new String(entry.key(), ISO_8859_1) + Arrays.hashCode(entry.value().copyBytes()));
       }
       return session.getFailure();
     }
@@ -345,7 +351,8 @@ class SortedRunTest {
     try (RunSession session = blobs.openSession()) {
       var loader = new BlockLoader(run.name(), session);
       var slot = new BlockLoader.Slot();
-      blobs.completeSteps(session, () -> loader.loadBlock(slot, partIndex, extent, false, () -> null));
+      blobs.completeSteps(
+          session, () -> loader.loadBlock(slot, partIndex, extent, false, () -> null));
       loader.closeFetches();
       return slot.getBlock();
     }
@@ -362,13 +369,18 @@ class SortedRunTest {
             index -> {
               var value = new byte[valueBytes];
               random.nextBytes(value);
-              return new RunEntry(createKey(index), Kind.PUT, new Position(1, 1), Slice.wrap(value), false);
+              return new RunEntry(
+                  createKey(index), Kind.PUT, new Position(1, 1), Slice.wrap(value), false);
             });
   }
 
   private static RunEntry createEntry(String key, Kind kind, String value) {
     return new RunEntry(
-        key.getBytes(ISO_8859_1), kind, new Position(1, 1), Slice.wrap(value.getBytes(ISO_8859_1)), false);
+        key.getBytes(ISO_8859_1),
+        kind,
+        new Position(1, 1),
+        Slice.wrap(value.getBytes(ISO_8859_1)),
+        false);
   }
 
   private static byte[] createKey(int index) {
