@@ -253,11 +253,7 @@ test.each([
   ['a pattern starts with / or !/', { assets: { directory: '.', run_worker_first: ['a/*'] } }, {}],
   ['needs a default export', { assets: { directory: '.', run_worker_first: true } }, {}],
   ['main.ts:1:7', {}, { 'main.ts': 'import "missing";' }],
-  [
-    'does not provide the module "cloudflare:sockets"',
-    {},
-    { 'main.ts': 'import "cloudflare:sockets";' },
-  ],
+  ['does not provide the module "tenure:sockets"', {}, { 'main.ts': 'import "tenure:sockets";' }],
 ])('fails with: %s', (message, settings, files) => {
   const { status, stderr } = buildProject(settings, files);
 

@@ -175,8 +175,6 @@ test('a purge erases the words of a deleted FTS5 row', async () => {
 });
 
 test.each([
-  ['md5', 'NotSupportedError'],
-  ['timingSafeEqual', 'not a function'],
   ['storeHeaders', 'DataCloneError'],
   ['storeException', 'DataCloneError'],
   ['limitWithoutRowId', 'no such column'],

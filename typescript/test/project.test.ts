@@ -1,6 +1,6 @@
 /** A whole Wrangler project on a real node: its environment, settings and assets. */
 import { randomBytes } from 'node:crypto';
-import { mkdtempSync, rmSync } from 'node:fs';
+import { mkdtempSync, readFileSync, rmSync } from 'node:fs';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { afterAll, beforeAll, expect, test } from 'vitest';
@@ -12,22 +12,37 @@ const projectDirectory = mkdtempSync(join(tmpdir(), 'tenure-project-'));
 /** Too large for the node's memory, and no multiple of a chunk. */
 const VIDEO = randomBytes(17_000_001);
 
-const SOURCE = `import { DurableObject } from 'cloudflare:workers';
+const SOURCE = `import { DurableObject, WorkflowEntrypoint } from 'cloudflare:workers';
+    import { EmailMessage } from 'cloudflare:email';
     import net from 'node:net';
     globalThis.process = { env: {} };
+    export class Flow extends WorkflowEntrypoint {}
     export class Reader extends DurableObject {
+      fail() {
+        console.warn('before the exception');
+        throw new RangeError('thrown by the object');
+      }
       async readAsset(url) {
         this.ctx.storage.sql.exec('CREATE TABLE IF NOT EXISTS t (a)');
         return (await this.env.ASSETS.fetch(url)).text();
       }
     }
     export default {
-      async fetch(request, env) {
+      async fetch(request, env, ctx) {
         switch (new URL(request.url).pathname) {
           case '/settings':
             return Response.json([env.STAGE, env.SKIP_AUTH, import.meta.url, net]);
-          case '/cache':
-            return new Response(await (async () => env.CACHE.get('key'))().catch(String));
+          case '/unsupported':
+            const uses = [
+              async () => env.CACHE.get('key'),
+              async () => new EmailMessage(),
+              async () => new Flow(),
+              async () => (await import('cloudflare:sockets')).connect('host:1'),
+              async () => ctx.exports.default.fetch(request),
+            ];
+            return Response.json(await Promise.all(uses.map((use) => use().catch(String))));
+          case '/failure':
+            return ctx.exports.Reader.getByName('b').fail();
           case '/object':
             return new Response(await env.Reader.getByName('a').readAsset('http://assets/about.html'));
           case '/private/report.txt':
@@ -48,7 +63,7 @@ beforeAll(async () => {
         directory: 'public',
         binding: 'ASSETS',
         not_found_handling: 'single-page-application',
-        run_worker_first: ['/private/*', '/settings', '/cache', '/object'],
+        run_worker_first: ['/private/*', '/settings', '/unsupported', '/failure', '/object'],
       },
       env: {
         production: {
@@ -69,7 +84,17 @@ beforeAll(async () => {
     'public/_headers': '/about\n  X-Author: Zoë',
     'public/_redirects': '/old /about 301',
   });
-  await cluster.start(['--nodes', '1', '--env', 'production', '--app', projectDirectory]);
+  await cluster.start([
+    '--nodes',
+    '1',
+    '--env',
+    'production',
+    '--app',
+    projectDirectory,
+    '--',
+    '--log-format',
+    'json',
+  ]);
 });
 afterAll(async () => {
   await cluster.stop();
@@ -91,10 +116,37 @@ test("the environment's settings reach the application, and not the runtime", as
   );
 });
 
-test('a use of an unsupported binding throws', async () => {
-  expect(await describePath('/cache')).toContain(
-    'not support env.CACHE, a binding of kv_namespaces',
+test('what Tenure lacks can be imported, and throws on use', async () => {
+  expect(await (await fetchPath('/unsupported')).json()).toEqual(
+    [
+      'env.CACHE, a binding of kv_namespaces',
+      'EmailMessage of cloudflare:email',
+      'WorkflowEntrypoint of cloudflare:workers',
+      'connect of cloudflare:sockets',
+      'exports.default, which is no Durable Object class',
+    ].map((name) => `Error: Tenure does not support ${name}`),
   );
+});
+
+test('an exception is one ERROR record, with its object and its line', async () => {
+  const readRecords = () =>
+    readFileSync(join(cluster.directory, 'node-1.log'), 'utf8')
+      .split('\n')
+      .filter((line) => line.includes('"application"'))
+      .map((line): unknown => JSON.parse(line));
+
+  await fetchPath('/failure');
+
+  await expect.poll(readRecords).toMatchObject([
+    { level: 'WARN', object: 'reader/b', message: 'before the exception' },
+    {
+      level: 'ERROR',
+      object: 'reader/b',
+      message: 'Uncaught RangeError: thrown by the object',
+      exception: expect.stringMatching(/^ +at .*main\.js:9:/) as unknown,
+    },
+    { level: 'WARN', message: 'Uncaught in fetch(): from an object: thrown by the object' },
+  ]);
 });
 
 test('the entry decides who gets a protected asset', async () => {

@@ -58,10 +58,16 @@ function createPlugin({ directory, settings }: Project, reexports: Map<string, s
         if (path in settings.alias) {
           return undefined;
         }
-        return reexports.has(path)
-          ? { path, namespace: 'runtime' }
-          : { errors: [{ text: `Tenure does not provide the module "${path}"` }] };
+        return path.startsWith('tenure:') && !reexports.has(path)
+          ? { errors: [{ text: `Tenure does not provide the module "${path}"` }] }
+          : { path, namespace: reexports.has(path) ? 'runtime' : 'unsupported' };
       });
+      // esbuild looks up the names of a CommonJS module at run time, also in its prototype.
+      builder.onLoad({ filter: /./, namespace: 'unsupported' }, ({ path }) => ({
+        contents: `const { createUnsupportedModule } = require('./modules/unsupported.ts');
+          module.exports = Object.create(createUnsupportedModule(${JSON.stringify(path)}));`,
+        resolveDir: WORKER_DIRECTORY,
+      }));
       // Through a module of the application, so that `require` and `import()` reach the runtime too.
       builder.onLoad({ filter: /./, namespace: 'runtime' }, ({ path }) => ({
         contents: reexports.get(path),

@@ -4,7 +4,7 @@ import { trackEntryWork } from './entry-work.js';
 import { logError } from './error-log.js';
 import { findRetryAfterSeconds } from './invocation-error.js';
 import { checkSize, MAX_CLAIM_NAME_BYTES } from './limits.js';
-import { env, waitUntil } from './modules/cloudflare-workers.js';
+import { env, exports, waitUntil } from './modules/cloudflare-workers.js';
 import { RefusedError } from './modules/tenure-objects.js';
 import type {
   AuthorizeMessage,
@@ -20,7 +20,7 @@ import { Response, type Request } from './web/http.js';
 import { decodeRequest, encodeResponse, findRequestProblem } from './web/messages.js';
 import type { SocketState } from './web/web-socket.js';
 
-interface EntryHandler {
+export interface EntryHandler {
   fetch?(request: Request, env: unknown, context: unknown): unknown;
 }
 
@@ -29,7 +29,7 @@ interface AccessRule {
 }
 
 const INTERNAL_ERROR_CLOSURE = 1011;
-const context = { waitUntil, passThroughOnException: () => undefined, props: {} };
+const context = { exports, waitUntil, passThroughOnException: () => undefined, props: {} };
 
 /** The entry holds no sockets. It can only explain a refusal, as browsers cannot read a status. */
 function describeClosedUpgrade({ queue }: SocketState): ClosedUpgrade {
@@ -47,6 +47,12 @@ function describeClosedUpgrade({ queue }: SocketState): ClosedUpgrade {
 }
 
 /** `defaultExport` is an object with `fetch`, or a subclass of `WorkerEntrypoint`. */
+export function createEntryHandler(defaultExport: unknown): EntryHandler | undefined {
+  const isClass = typeof defaultExport === 'function' && !('fetch' in defaultExport);
+  return (isClass ? Reflect.construct(defaultExport, [context, env]) : defaultExport) as
+    EntryHandler | undefined;
+}
+
 export async function serveEntry(
   defaultExport: unknown,
   request: BufferedRequest,
@@ -57,12 +63,8 @@ export async function serveEntry(
     return encode(new Response(problem, { status: 400 }));
   }
   try {
-    const handler = (
-      typeof defaultExport === 'function' && !('fetch' in defaultExport)
-        ? Reflect.construct(defaultExport, [context, env])
-        : defaultExport
-    ) as EntryHandler;
-    const response = handler.fetch
+    const handler = createEntryHandler(defaultExport);
+    const response = handler?.fetch
       ? await trackEntryWork(handler.fetch(decodeRequest(request), env, context))
       : new Response('Not found', { status: 404 });
     return await encode(response);

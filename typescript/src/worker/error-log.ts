@@ -1,5 +1,7 @@
 /** Logs the runtime's errors at a bounded rate, because every client's request can cause one. */
 import { setTimeout } from 'node:timers';
+import { writeRecord } from './console.js';
+import type { GateOwner } from './input-gate.js';
 import { runOutsideObject } from './task-scheduler.js';
 
 const INTERVAL_MILLIS = 10_000;
@@ -15,12 +17,17 @@ function endInterval(): void {
   errorCount = 0;
 }
 
-/** Takes the parameters of `console.error`. */
-export function logError(...parameters: unknown[]): void {
+/** @param owner the object that has failed, or undefined for the entry */
+export function logError(label: string, error: unknown, owner?: GateOwner): void {
   if (++errorCount === 1) {
     runOutsideObject(() => setTimeout(endInterval, INTERVAL_MILLIS).unref());
   }
   if (errorCount <= MAX_COUNT_PER_INTERVAL) {
-    console.error(...parameters);
+    // The node of the object that has thrown it has its ERROR record.
+    const isRemote = error instanceof Error && Reflect.get(error, 'remote') === true;
+    writeRecord(isRemote ? 'warn' : 'error', owner, [
+      label,
+      isRemote ? `from an object: ${error.message}` : error,
+    ]);
   }
 }

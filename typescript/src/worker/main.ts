@@ -6,29 +6,22 @@ import {
   type ApplicationConfiguration,
 } from '../configuration.js';
 import { Assets } from './assets.js';
-import { env } from './modules/cloudflare-workers.js';
+import { installConsole } from './console.js';
+import { createEntryHandler, type EntryHandler } from './entry.js';
+import { env, exports } from './modules/cloudflare-workers.js';
 import { createUnsupported } from './modules/unsupported.js';
 import { setIdSchemes, type IdScheme } from './stubs/object-id.js';
-import type { Request } from './web/http.js';
 import { startWorker } from './worker.js';
 
-interface Entry {
-  fetch?(request: Request, env: unknown, context: unknown): unknown;
-}
-
 /** Returns an entry that asks `assets` before `defaultExport`. */
-function prependAssets(assets: Assets, defaultExport: unknown): Entry {
+function prependAssets(assets: Assets, defaultExport: unknown): EntryHandler {
   return {
     fetch(request, env, context) {
       const response = assets.findResponse(request);
       if (response !== undefined) {
         return response;
       }
-      const entry = (
-        typeof defaultExport === 'function' && !('fetch' in defaultExport)
-          ? Reflect.construct(defaultExport, [context, env])
-          : defaultExport
-      ) as Entry | undefined;
+      const entry = createEntryHandler(defaultExport);
       return entry?.fetch ? entry.fetch(request, env, context) : assets.serveRequest(request);
     },
   };
@@ -48,6 +41,9 @@ async function loadApplication(): Promise<Record<string, unknown>> {
   }
   const url = new URL(APPLICATION_FILE_NAME, import.meta.url);
   const application = (await import(url.href)) as Record<string, unknown>;
+  for (const name of Object.keys(application)) {
+    exports[name] ??= createUnsupported(`exports.${name}, which is no Durable Object class`);
+  }
   return assets
     ? { ...application, default: prependAssets(assets, application.default) }
     : application;
@@ -60,4 +56,5 @@ function readJsonFile(name: string): unknown {
 const configuration = readJsonFile(CONFIGURATION_FILE_NAME) as ApplicationConfiguration;
 // The node writes this file.
 setIdSchemes(readJsonFile('id-schemes.json') as Record<string, IdScheme>);
+installConsole();
 startWorker(configuration, loadApplication);

@@ -11,7 +11,7 @@ export function setEntryFailureListener(listener: () => void): void {
 
 /** @param owner the object whose code has thrown, or undefined for the entry */
 export function reportUncaught(label: string, error: unknown, owner: GateOwner | undefined): void {
-  logError(label, error);
+  logError(label, error, owner);
   if (owner === undefined) {
     recordEntryFailure?.();
   } else if (!(error instanceof RefusedError)) {

@@ -7,7 +7,7 @@ import { authorizeClient, serveEntry } from './entry.js';
 import { getCurrentSection } from './input-gate.js';
 import { createInvocationError } from './invocation-error.js';
 import { startMemoryGuard } from './memory-guard.js';
-import { env } from './modules/cloudflare-workers.js';
+import { env, exports } from './modules/cloudflare-workers.js';
 import { Instance, type ObjectClass } from './objects/instance.js';
 import type {
   ActivateMessage,
@@ -92,15 +92,20 @@ class Worker {
     startMemoryGuard((g, message, isGuilty) =>
       this.#channel.sendMessage({ t: 'abort', g, message, repeatsEvents: true, isGuilty }),
     );
-    const { variables, typesByBinding } = this.#configuration;
+    const { variables, typesByBinding, classNamesByType } = this.#configuration;
     // On a plain object, a variable such as TZ does not reconfigure Node.js.
     process.env = { ...process.env };
     for (const [name, value] of Object.entries({ ...variables, ...settings })) {
       env[name] = value;
       process.env[name] = typeof value === 'string' ? value : JSON.stringify(value);
     }
+    for (const [type, className] of Object.entries(classNamesByType)) {
+      exports[className] = new DurableObjectNamespace(type, (...call) =>
+        this.#invokeObject(...call),
+      );
+    }
     for (const [binding, type] of Object.entries(typesByBinding)) {
-      env[binding] = new DurableObjectNamespace(type, (...call) => this.#invokeObject(...call));
+      env[binding] = exports[classNamesByType[type] ?? ''];
     }
     if (hasFeature(this.#configuration, 'blobMessages')) {
       WebSocket.defaultBinaryType = 'blob';

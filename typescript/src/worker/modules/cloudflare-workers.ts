@@ -2,9 +2,14 @@
 import { trackEntryWork } from '../entry-work.js';
 import { getCurrentSection } from '../input-gate.js';
 import { reportUncaught } from '../uncaught.js';
+import { createUnsupportedModule } from './unsupported.js';
 
 /** The worker fills it before the application loads. */
 export const env: Record<string, unknown> = {};
+
+/** Has the namespace of each class, also of one without a binding. */
+const namespaces: Record<string, unknown> = {};
+export { namespaces as exports };
 
 export class DurableObject<State = unknown> {
   constructor(
@@ -34,3 +39,47 @@ export function waitUntil(promise: unknown): void {
     .catch((error: unknown) => reportUncaught('Uncaught in waitUntil()', error, owner))
     .finally(release);
 }
+
+/** Records nothing, like Cloudflare's spans in a request that is not sampled. */
+const untracedSpan = {
+  isTraced: false,
+  ...Object.fromEntries(
+    'setAttribute setAttributes setStatus addEvent addLink addLinks recordException end'
+      .split(' ')
+      .map((name) => [name, (): object => untracedSpan]),
+  ),
+};
+
+function runInSpan(
+  _name: unknown,
+  callback: (...values: unknown[]) => unknown,
+  ...rest: unknown[]
+) {
+  return callback(untracedSpan, ...rest);
+}
+
+export const tracing = {
+  enterSpan: runInSpan,
+  startActiveSpan: runInSpan,
+  startSpan: () => untracedSpan,
+  getActiveSpan: () => undefined,
+  withActiveSpan: (
+    _span: unknown,
+    callback: (...values: unknown[]) => unknown,
+    ...rest: unknown[]
+  ) => callback(...rest),
+};
+
+export const {
+  abortIsolate,
+  cache,
+  restore,
+  RpcPromise,
+  RpcProperty,
+  RpcStub,
+  ServiceStub,
+  withEnv,
+  withEnvAndExports,
+  withExports,
+  WorkflowEntrypoint,
+} = createUnsupportedModule('cloudflare:workers');

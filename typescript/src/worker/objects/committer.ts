@@ -278,7 +278,7 @@ export class Committer implements GateOwner, Suspect {
     }
     const message = describeError(error).slice(0, MAX_ERROR_LENGTH).toWellFormed();
     this.close(message);
-    logError('An object was reset:', error);
+    logError('An object was reset:', error, this);
     this.#channel.sendMessage({ t: 'abort', g: this.generation, message, repeatsEvents });
   }
 

@@ -1,5 +1,6 @@
 import type { Channel, FrameBlob } from '../channel.js';
 import { describeError } from '../conversions.js';
+import { setObjectPath } from '../console.js';
 import { logError } from '../error-log.js';
 import { ANONYMOUS_NAME, type InputGate } from '../input-gate.js';
 import { MAX_ERROR_LENGTH, MAX_QUERY_REPLY_BYTES, MAX_REPLY_BYTES } from '../limits.js';
@@ -71,6 +72,7 @@ export class Instance implements InstanceParts {
     const { objectClass, activation, blob, entries, channel, isAlarmDeletedWithAll } = options;
     this.id = new DurableObjectId(activation.type, activation.name);
     this.committer = new Committer(activation, channel, entries, options.onClose);
+    setObjectPath(this.committer, `${activation.type}/${activation.name}`);
     this.gate = this.committer.gate;
     this.store = this.committer.store;
     this.plainSockets = new PlainSockets(this.committer, (name, ...parameters) =>
@@ -190,7 +192,7 @@ export class Instance implements InstanceParts {
     if (request.isRpc) {
       return request.url === MERGE_METHOD
         ? serveMergeStep(this.store, request)
-        : serveRpc(this.#object, request, (error) => this.#countFailure(error));
+        : serveRpc(this.#object, request, (error) => this.#handleUncaught(error));
     }
     const response = await this.#callHandler('fetch', decodeRequest(request));
     return encodeResponse(
@@ -393,8 +395,7 @@ export class Instance implements InstanceParts {
 
   #reportFailure(error: unknown): Failure {
     if (!(error instanceof RefusedError) && !this.committer.isClosed) {
-      const { type, name } = DurableObjectId.getAddress(this.id);
-      logError('Uncaught in %s/%s:', type, name, error);
+      logError('Uncaught', error, this.committer);
     }
     return describeFailure(error);
   }

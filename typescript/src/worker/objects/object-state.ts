@@ -1,5 +1,5 @@
 import type { InputGate } from '../input-gate.js';
-import { waitUntil } from '../modules/cloudflare-workers.js';
+import { exports, waitUntil } from '../modules/cloudflare-workers.js';
 import { AUTO_RESPONSE_KEY, type ObjectStore } from '../storage/object-store.js';
 import { DurableObjectStorage, type StorageOptions } from '../storage/storage.js';
 import { decodeValue, encodeValue } from '../storage/value-codec.js';
@@ -22,6 +22,7 @@ export class DurableObjectState {
   readonly id: DurableObjectId;
   readonly storage: DurableObjectStorage;
   readonly props = {};
+  readonly exports = exports;
   readonly #parts: InstanceParts;
   #eventTimeoutMillis: number | null = null;
 

@@ -1,4 +1,6 @@
 // Cloudflare has these, and Node.js 20 does not.
+import 'core-js/es/async-disposable-stack/index.js';
+import 'core-js/es/disposable-stack/index.js';
 import 'core-js/es/iterator/index.js';
 import 'core-js/modules/es.array.from-async.js';
 import 'core-js/modules/es.map.group-by.js';
@@ -7,6 +9,7 @@ import 'core-js/modules/es.promise.try.js';
 import 'core-js/modules/es.promise.with-resolvers.js';
 import 'core-js/es/set/index.js';
 import { runComputation } from '../input-gate.js';
+import { installExtensions } from './extensions.js';
 import { fetch } from './fetch.js';
 import { installHeaders } from './headers.js';
 import { Request, Response } from './http.js';
@@ -47,6 +50,7 @@ export function installGlobals(): void {
   gateComputations(Object.getPrototypeOf(crypto.subtle) as object);
   gateComputations(WebAssembly, ['compile', 'instantiate']);
   installHeaders();
+  installExtensions();
   AbortSignal.timeout = createTimeoutSignal;
   const globals = {
     self: globalThis,

@@ -3,6 +3,7 @@ import { routePartykitRequest } from 'partyserver';
 import type { Env, Scenario } from './environment.js';
 import * as gateScenarios from './gate-scenarios.js';
 import * as httpScenarios from './http-scenarios.js';
+import * as platformScenarios from './platform-scenarios.js';
 import * as sqlScenarios from './sql-scenarios.js';
 import * as storageScenarios from './storage-scenarios.js';
 import * as stubScenarios from './stub-scenarios.js';
@@ -17,6 +18,7 @@ const scenarios: Record<string, Scenario> = {
   ...stubScenarios,
   ...httpScenarios,
   ...gateScenarios,
+  ...platformScenarios,
 };
 
 export class Probe extends DurableObject<Env> {

@@ -60,6 +60,8 @@ public final class ApplicationJar {
   }
 
   /**
+   * Loads a jar or a bundle.
+   *
    * @param isNeeded selects, by their names, the entries that are read into memory
    * @param scriptReader returns the types of a bundle from its files; null for a jar
    */

@@ -41,7 +41,6 @@ final class WorkerProcess {
   static final int TARGET_FRAME_BYTES = 1 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(WorkerProcess.class);
-  private static final Logger APPLICATION_LOG = LoggerFactory.getLogger("application");
   private static final long EXIT_TIMEOUT_SECONDS = 2;
   private static final long NOT_READY = Long.MAX_VALUE;
 
@@ -208,8 +207,10 @@ final class WorkerProcess {
     try (server;
         BufferedReader output = started.inputReader(StandardCharsets.UTF_8)) {
       for (String line = output.readLine(); line != null; line = output.readLine()) {
-        APPLICATION_LOG.info("{}", line);
-        lastErrorLine = line.contains("Error: ") ? line : lastErrorLine;
+        WorkerLog.logLine(line)
+            .lines()
+            .filter(text -> text.contains("Error: "))
+            .forEach(text -> lastErrorLine = text);
       }
     } catch (IOException e) {
       LOG.debug("The output of {} has ended", name, e);
