@@ -5,6 +5,8 @@ import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.ClusterListener;
 import dev.tenure.core.cluster.ClusterServices;
+import dev.tenure.core.cluster.OwnerQuery;
+import dev.tenure.core.cluster.search.OwnerPoller;
 import dev.tenure.core.cluster.health.HealthMonitor;
 import dev.tenure.core.cluster.health.Impairment;
 import dev.tenure.core.cluster.lease.Lease;
@@ -84,6 +86,7 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
   private final FailureDetector detector;
   private final ShardSet shards;
   private final LoadBalancer balancer;
+  private final OwnerPoller ownerPoller;
 
   private final Set<StartPhase> endedPhases = EnumSet.noneOf(StartPhase.class);
 
@@ -111,6 +114,7 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
     this.detector = new FailureDetector(context, network);
     this.membership = new Membership(context, leases, this::handleMembersChanged);
     this.balancer = new LoadBalancer(context, membership, placement, schemaVersions);
+    this.ownerPoller = new OwnerPoller(context, membership, balancer::isAccepting);
     leases.addStateListener(this::handleLeaseState);
   }
 
@@ -292,6 +296,11 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
   @Override
   public void searchRevokedLogs(ObjectKey objectKey, Consumer<LogEvidence> callback) {
     getRoles().recovery().searchRevokedLogs(objectKey, callback);
+  }
+
+  @Override
+  public void findOwner(OwnerQuery query, Consumer<OwnerQuery.Result> callback) {
+    ownerPoller.findOwner(query, callback);
   }
 
   @Override
@@ -478,6 +487,7 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
     detector.handleMembersChanged(getMembers());
     shards.setFormerMembers(listFormerMembers());
     shards.setMembers(getMembers());
+    ownerPoller.handleMembersChanged();
   }
 
   private List<FormerMember> listFormerMembers() {

@@ -35,12 +35,7 @@ class MassRestartScenarioTest {
     cluster.waitUntilSettled();
     waitUntilAttached(cluster, sockets);
 
-    assertThat(
-            cluster.getNodes().stream()
-                .mapToLong(
-                    node -> node.getTraffic().getCounts().getOrDefault("frames OWNER_SEARCH", 0L))
-                .sum())
-        .isLessThan(OBJECT_COUNT / 10);
+    assertThat(cluster.getEventCount("owner_hint_requested")).isLessThan(OBJECT_COUNT / 40);
   }
 
   @Test

@@ -46,6 +46,9 @@ public interface ClusterServices {
   /** Looks for {@code objectKey} in the undrained logs of former members. It has no timeout. */
   void searchRevokedLogs(ObjectKey objectKey, Consumer<LogEvidence> callback);
 
+  /** Asks the members on other disks, together with the questions of all shards. */
+  void findOwner(OwnerQuery query, Consumer<OwnerQuery.Result> callback);
+
   /** Reports that {@code member} does not answer, so that its lease is watched for expiry (R5). */
   void reportUnreachable(Member member);
 

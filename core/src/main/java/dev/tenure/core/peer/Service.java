@@ -22,7 +22,8 @@ public enum Service {
   INDIRECT_CALL,
   OBJECT_STATUS,
   CLOCK,
-  HEIR_OFFER;
+  HEIR_OFFER,
+  OWNER_BATCH;
 
   /** Returns the first {@link PeerProtocol} version that has this service. */
   public int getMinProtocol() {

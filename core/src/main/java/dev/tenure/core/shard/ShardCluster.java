@@ -5,6 +5,7 @@ import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.cluster.ClusterListener;
 import dev.tenure.core.cluster.ClusterServices;
 import dev.tenure.core.cluster.membership.PeerProfiles;
+import dev.tenure.core.cluster.OwnerQuery;
 import dev.tenure.core.log.LogPoint;
 import dev.tenure.core.log.TailPage;
 import dev.tenure.core.model.FormerMember;
@@ -145,6 +146,11 @@ final class ShardCluster implements Cluster {
   public void searchRevokedLogs(ObjectKey objectKey, Consumer<LogEvidence> callback) {
     cluster.call(
         scheduler, (target, reply) -> target.searchRevokedLogs(objectKey, reply), callback);
+  }
+
+  @Override
+  public void findOwner(OwnerQuery query, Consumer<OwnerQuery.Result> callback) {
+    cluster.call(scheduler, (target, reply) -> target.findOwner(query, reply), callback);
   }
 
   @Override

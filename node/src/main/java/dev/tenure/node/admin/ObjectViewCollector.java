@@ -1,5 +1,6 @@
 package dev.tenure.node.admin;
 
+import dev.tenure.core.model.ObjectIdCodec;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.CoreNode;
 import dev.tenure.core.bucket.BucketClient;
@@ -44,13 +45,13 @@ public final class ObjectViewCollector {
             Service.OBJECT_STATUS,
             (request, reply) ->
                 core.collectObjectStatus(
-                    Fields.readObjectId(request),
+                    ObjectIdCodec.readObjectId(request),
                     status -> reply.accept(status.stream().toList())));
   }
 
   public CompletableFuture<ObjectView> collectView(ObjectId objectId) {
     List<CompletableFuture<Answer>> answers =
-        query.askMembers(request -> Fields.writeObjectId(objectId, request));
+        query.askMembers(request -> ObjectIdCodec.writeObjectId(objectId, request));
     ObjectKey key = ObjectKey.of(objectId);
     var head = new CompletableFuture<Optional<Found>>();
     Cancellable read = bucket.get(HistoryKeys.getHeadKey(key), head::complete);

@@ -179,7 +179,7 @@ class LookupCostTest {
             .mapToObj(index -> connect(notes, NoteFleet.getId(index), creator::equals))
             .toList());
 
-    assertThat(countRequests(notes, "GET permits")).isBetween(1L, 4L);
+    assertThat(countRequests(notes, "GET permits")).isZero();
     assertThat(List.of("GET heads", "GET witnesses", "LIST history", "PUT heads", "PUT witnesses"))
         .allSatisfy(kind -> assertThat(countRequests(notes, kind)).isEqualTo(OBJECT_COUNT));
   }

@@ -7,6 +7,7 @@ import dev.tenure.core.cluster.membership.PeerProfiles;
 import dev.tenure.core.cluster.placement.LoadSource.Measurement;
 import dev.tenure.core.cluster.placement.MovePlanner.Candidate;
 import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.Member;
 import dev.tenure.core.port.ExpiringMap;
 import dev.tenure.core.port.LoopBound;
 import java.time.Duration;
@@ -161,6 +162,12 @@ public final class LoadBalancer {
 
   public PlacementStatus getStatus() {
     return status;
+  }
+
+  /** Whether the last report of {@code member} says that it accepts objects. */
+  public boolean isAccepting(Member member) {
+    LoadReport report = exchange.findReport(member);
+    return report != null && report.isAccepting();
   }
 
   public int countAcceptingPeers() {

@@ -50,6 +50,7 @@ import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -84,7 +85,9 @@ final class Activation<R extends ResidentObject> {
     QUEUED,
     /** It has left the queue, and has no answer from the bucket yet. */
     READING,
-    /** It waits for the head, for peers, or for the lease of an owner that may be alive. */
+    /** No witness confirms the head. It waits for the peers and the revoked logs (R18). */
+    ASKING,
+    /** It waits for the head again, or for the lease of an owner that may be alive. */
     SEARCHING,
     /** The object has no live owner. It waits for a recovery, a tail, a load or rival creators. */
     ACQUIRING,
@@ -97,6 +100,7 @@ final class Activation<R extends ResidentObject> {
       return switch (next) {
         case QUEUED -> false;
         case READING -> this == QUEUED;
+        case ASKING -> this == READING || this == SEARCHING;
         // Also after an acquisition that has found a new owner or a silent rival.
         case SEARCHING -> this != CLAIMING && this != ENDED;
         // Also after a claim that was replaced or not confirmed.
@@ -108,7 +112,7 @@ final class Activation<R extends ResidentObject> {
 
     /** Whether no write is in progress, so that the activation can be cancelled. */
     boolean isSearching() {
-      return this == QUEUED || this == READING || this == SEARCHING;
+      return this == QUEUED || this == READING || this == ASKING || this == SEARCHING;
     }
   }
 
@@ -148,6 +152,7 @@ final class Activation<R extends ResidentObject> {
   /** When the search for the head started; null if that head must not be inherited. */
   private @Nullable Long searchStartNanos;
 
+  private List<Member> silentPeers = List.of();
   private int skippedPollCount;
 
   Activation(Lookup<R> lookup) {
@@ -185,6 +190,11 @@ final class Activation<R extends ResidentObject> {
     return memory;
   }
 
+  /** Returns the peers whose answer the search for the head has long been waiting for. */
+  List<Member> getSilentPeers() {
+    return silentPeers;
+  }
+
   RivalCreators getRivals() {
     return rivals;
   }
@@ -198,7 +208,7 @@ final class Activation<R extends ResidentObject> {
     return true;
   }
 
-  /** Ends an activation that has no answer from the bucket yet. */
+  /** Ends an activation that waits for its first head, or for silent peers. */
   void abandon() {
     host.recordEvent("activation_abandoned");
     end(new Failed<>(ErrorCode.UNAVAILABLE, "no request waits for " + id));
@@ -256,8 +266,8 @@ final class Activation<R extends ResidentObject> {
             this::handleSearch)
         .start(
             () -> {
-              if (phase == Phase.READING) {
-                transitionTo(Phase.SEARCHING);
+              if (phase.isSearching()) {
+                transitionTo(Phase.ASKING);
               }
               lookup.ticket.leaveLane();
             });
@@ -288,9 +298,22 @@ final class Activation<R extends ResidentObject> {
     switch (result) {
       case HeadSearch.HeadFound(HeadStatus.Intact status) -> {
         witness = status.witness();
+        silentPeers = List.of();
+        if (phase == Phase.ASKING) {
+          transitionTo(Phase.SEARCHING);
+        }
         checkBatch(status.stored());
       }
       case HeadSearch.OwnerFound(Member owner) -> reportOwner(owner);
+      case HeadSearch.Stalled stalled -> {
+        silentPeers = stalled.silent();
+        if (!lookup.isNeeded()) {
+          abandon();
+        } else {
+          // A rival may have reached the silent peers, and created the object.
+          (rivals.isEmpty() ? stalled.resume() : stalled.rereadAndResume()).run();
+        }
+      }
       case HeadSearch.Refused(HostError error) -> {
         // The search may follow a failed claim. Its refusal must not be cached like a blob's.
         transitionTo(Phase.SEARCHING);
@@ -590,7 +613,7 @@ final class Activation<R extends ResidentObject> {
         found -> {
           if (found.owner().isPresent()) {
             reportOwner(found.owner().get());
-          } else if (found.silent().isPresent() || found.isDelayed()) {
+          } else if (!found.silent().isEmpty() || found.isDelayed()) {
             transitionTo(Phase.SEARCHING);
             searchHead();
           } else {

@@ -180,11 +180,19 @@ final class Lookup<R extends ResidentObject> {
 
   /** A request whose own search for the head is stuck may succeed on another route. */
   Failed<R> createTimeoutFailure() {
+    List<Member> silent = activation == null ? List.of() : activation.getSilentPeers();
     HostError error =
         HostError.of(
             ErrorCode.UNAVAILABLE,
-            "object " + id + " waits for the bucket or for the recovery of its last owner");
-    if (activation == null || (activation.getPhase().isSearching() && !ticket.isWaiting())) {
+            silent.isEmpty()
+                ? "object %s waits for the bucket or for the recovery of its last owner".formatted(id)
+                : "no witness confirms a head of %s, and node %s, which may run it, does not answer"
+                    .formatted(id, silent.getFirst().peer().name()));
+    // Another node would ask all peers again, and helps only if this one is cut off.
+    boolean waitsForOthers =
+        isInPhase(Phase.ASKING) && 2 * silent.size() < host.cluster().getMembers().size();
+    if (activation == null
+        || (activation.getPhase().isSearching() && !ticket.isWaiting() && !waitsForOthers)) {
       return new Failed<>(error);
     }
     rejoinDeadlineNanos = host.scheduler().getMonotonicNanos() + REJOIN_NANOS;
@@ -309,6 +317,8 @@ final class Lookup<R extends ResidentObject> {
   private boolean needsSearch() {
     if (availability.reads.hasOutage() || isInOutage()) {
       return true;
+    } else if (isInPhase(Phase.ASKING)) {
+      return false;
     }
     long delayNanos = ticket.getReadDelayNanos();
     long stalledNanos =

@@ -17,6 +17,7 @@ import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -51,6 +52,16 @@ public record HeadSearch(
 
   public record Refused(HostError error) implements Result {}
 
+  /**
+   * No witness confirms the head, and {@code silent} may run the object. The search has a further
+   * result only if one of the actions runs.
+   *
+   * @param resume asks only those peers again
+   * @param rereadAndResume does the same unless the head has changed
+   */
+  public record Stalled(List<Member> silent, Runnable resume, Runnable rereadAndResume)
+      implements Result {}
+
   /** {@code onHeadRead} runs before the search waits for a peer. */
   public void start(Runnable onHeadRead) {
     var finding = new Pending<OwnerSearch.Finding>();
@@ -65,7 +76,7 @@ public record HeadSearch(
           }
         });
     classifyHead(
-        () -> peers.findOwnerWithoutWitness(id, finding::complete),
+        () -> peers.findOwnerWithoutWitness(id, _ -> true, finding::complete),
         status -> {
           if (isSettled.isComplete()) {
             return;
@@ -78,28 +89,24 @@ public record HeadSearch(
             case Intact intact when intact.witness().isFromHead() ->
                 callback.accept(new HeadFound(intact));
             case Intact unconfirmed ->
-                finding.await(
-                    found -> handleOwner(found.owner(), () -> handleDenial(unconfirmed, found)));
+                finding.await(found -> handleFinding(unconfirmed, found));
           }
         });
   }
 
-  private void handleDenial(Intact unconfirmed, OwnerSearch.Finding found) {
-    found
-        .silent()
-        .ifPresentOrElse(
-            silent -> refuseUntilAnswer(silent, unconfirmed),
-            () -> acceptHead(unconfirmed, found.isDelayed()));
-  }
-
-  /** The silent node may have created the object meanwhile. */
-  private void refuseUntilAnswer(Member silent, Intact unconfirmed) {
-    String message =
-        "no witness confirms a head of %s, and node %s, which may run it, does not answer"
-            .formatted(id, silent.peer().name());
-    runIfUnchanged(
-        unconfirmed,
-        () -> callback.accept(new Refused(HostError.of(ErrorCode.UNAVAILABLE, message))));
+  private void handleFinding(Intact unconfirmed, OwnerSearch.Finding found) {
+    Runnable askSilent = () -> found.askSilent().accept(next -> handleFinding(unconfirmed, next));
+    handleOwner(
+        found.owner(),
+        () -> {
+          if (found.silent().isEmpty()) {
+            acceptHead(unconfirmed, found.isDelayed());
+          } else {
+            callback.accept(
+                new Stalled(
+                    found.silent(), askSilent, () -> runIfUnchanged(unconfirmed, askSilent)));
+          }
+        });
   }
 
   /** The drain of a log with a record that no head has makes the object count as damaged. */

@@ -63,14 +63,14 @@ public final class RivalCreators {
             callback.accept(found);
           }
         };
-    search.findOwnerAmong(
+    search.findOwnerWithoutWitness(
         objectId,
         rivalIds::contains,
         found -> {
-          if (found.owner().isPresent() || found.silent().isPresent() || found.isDelayed()) {
+          if (found.owner().isPresent() || !found.silent().isEmpty() || found.isDelayed()) {
             finish.accept(found);
           } else {
-            search.findOwnerAmong(objectId, processId -> !rivalIds.contains(processId), finish);
+            search.findOwnerWithoutWitness(objectId, processId -> !rivalIds.contains(processId), finish);
           }
         });
   }

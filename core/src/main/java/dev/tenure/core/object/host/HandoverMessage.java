@@ -2,6 +2,7 @@ package dev.tenure.core.object.host;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tenure.core.model.ObjectIdCodec;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.storage.history.Fields;
@@ -38,7 +39,7 @@ sealed interface HandoverMessage {
 
   default ByteWriter encode() {
     var writer = new ByteWriter();
-    Fields.writeObjectId(id(), writer);
+    ObjectIdCodec.writeObjectId(id(), writer);
     switch (this) {
       case Offer offer -> {
         writer.writeByte(0).writeVarint(offer.schemaVersion).writeVarint(offer.stateBytes);
@@ -72,7 +73,7 @@ sealed interface HandoverMessage {
   }
 
   static HandoverMessage decode(ByteReader reader) {
-    ObjectId id = Fields.readObjectId(reader);
+    ObjectId id = ObjectIdCodec.readObjectId(reader);
     int tag = reader.readByte();
     return switch (tag) {
       case 0 ->

@@ -4,6 +4,7 @@ import static dev.tenure.core.object.lifecycle.CommandResults.createMoved;
 import static dev.tenure.core.object.lifecycle.CommandResults.createUnknown;
 import static java.util.Objects.requireNonNull;
 
+import dev.tenure.core.model.ObjectIdCodec;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.Address;
 import dev.tenure.core.model.IncarnationId;
@@ -87,7 +88,7 @@ final class CommandRouter<R extends ResidentObject> {
             Service.OBJECT_COMMAND,
             (_, request, reply) ->
                 route(
-                    Fields.readObjectId(request),
+                    ObjectIdCodec.readObjectId(request),
                     request.readCount(),
                     ObjectCommand.read(request),
                     request.readLong(),
@@ -167,7 +168,7 @@ final class CommandRouter<R extends ResidentObject> {
       Consumer<Result> callback,
       Consumer<Result> onUnsent) {
     var request = new ByteWriter();
-    Fields.writeObjectId(id, request);
+    ObjectIdCodec.writeObjectId(id, request);
     command.write(request.writeVarint(hopCount));
     var caller = new IndirectCaller(host.node().messenger(), host.scheduler());
     List<Member> members = host.cluster().getMembers();

@@ -1,5 +1,6 @@
 package dev.tenure.core.session.routing;
 
+import dev.tenure.core.model.ObjectIdCodec;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
@@ -48,7 +49,7 @@ final class LinkCodec {
   }
 
   static ObjectId readObjectId(ByteReader reader) {
-    return Fields.readObjectId(reader);
+    return ObjectIdCodec.readObjectId(reader);
   }
 
   static Hints readHints(ByteReader reader) {

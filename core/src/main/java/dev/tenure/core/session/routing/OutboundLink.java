@@ -1,5 +1,6 @@
 package dev.tenure.core.session.routing;
 
+import dev.tenure.core.model.ObjectIdCodec;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.port.Scheduler;
@@ -122,7 +123,7 @@ final class OutboundLink {
 
   void sendExpedite(ObjectId objectId) {
     if (!attachments.isEmpty()) {
-      Fields.writeObjectId(objectId, stream.beginMessage(GatewayMessage.EXPEDITE, 0));
+      ObjectIdCodec.writeObjectId(objectId, stream.beginMessage(GatewayMessage.EXPEDITE, 0));
     }
   }
 

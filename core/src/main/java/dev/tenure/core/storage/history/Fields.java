@@ -40,15 +40,4 @@ public final class Fields {
     return reader.readBoolean() ? readValue.apply(reader) : null;
   }
 
-  public static void writeObjectId(ObjectId objectId, ByteWriter writer) {
-    writer.writeString(objectId.type()).writeString(objectId.name());
-  }
-
-  public static ObjectId readObjectId(ByteReader reader) {
-    try {
-      return new ObjectId(reader.readString(), reader.readString());
-    } catch (IllegalArgumentException e) {
-      throw new MalformedDataException("invalid object id: " + e.getMessage(), e);
-    }
-  }
 }

@@ -1,5 +1,6 @@
 package dev.tenure.core.storage.history;
 
+import dev.tenure.core.model.ObjectIdCodec;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.bucket.Envelope;
@@ -248,7 +249,7 @@ public record Head(
 
   /** Writes the fields without the envelope of the stored form. */
   public void write(ByteWriter writer) {
-    Fields.writeOptional(writer.writeVarint(revision), id, Fields::writeObjectId);
+    Fields.writeOptional(writer.writeVarint(revision), id, ObjectIdCodec::writeObjectId);
     int formatVersion = getFormatVersion();
     claim.write(writer, formatVersion);
     manifest.write(writer.writeVarint(schemaVersion));
@@ -262,7 +263,7 @@ public record Head(
     var head =
         new Head(
             reader.readVarint(),
-            Fields.readOptional(reader, Fields::readObjectId),
+            Fields.readOptional(reader, ObjectIdCodec::readObjectId),
             Claim.read(reader),
             reader.readCount(),
             Manifest.read(reader));

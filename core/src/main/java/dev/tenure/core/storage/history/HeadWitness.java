@@ -1,5 +1,6 @@
 package dev.tenure.core.storage.history;
 
+import dev.tenure.core.model.ObjectIdCodec;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.bucket.BucketClient;
@@ -307,7 +308,7 @@ public record HeadWitness(
     if (!hasBaselineFormat()) {
       Fields.writeOptional(writer, owner, (value, target) -> target.writeUuid(value.value()));
       erasureLimit.write(writer.writeVarint(baseEpoch - UNKNOWN_EPOCH));
-      Fields.writeOptional(writer, id, Fields::writeObjectId);
+      Fields.writeOptional(writer, id, ObjectIdCodec::writeObjectId);
       epochs.write(writer);
       Fields.writeList(writer, losses, LossEntry::write);
       writer.writeVarint(minRevision);
@@ -337,7 +338,7 @@ public record HeadWitness(
             Fields.readOptional(reader, source -> new IncarnationId(source.readUuid())),
             reader.readVarint() + UNKNOWN_EPOCH,
             ErasureLimit.read(reader),
-            Fields.readOptional(reader, Fields::readObjectId),
+            Fields.readOptional(reader, ObjectIdCodec::readObjectId),
             EpochTable.read(reader),
             Fields.readList(reader, LossEntry::read),
             reader.readVarint(),
