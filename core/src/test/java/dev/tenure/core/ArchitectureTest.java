@@ -13,6 +13,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import dev.tenure.core.object.turn.Work;
 import dev.tenure.core.port.Turn;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +43,23 @@ class ArchitectureTest {
           .should()
           .onlyHaveDependentClassesThat(
               resideInAnyPackage(allowed).or(resideInAPackage("dev.tenure.core")))
+          .check(CORE);
+    }
+  }
+
+  @Test
+  void hasNoUpwardDependencyBetweenTheStagesOfAnObject() {
+    List<String> stages =
+        Stream.of("host", "lifecycle", "activation", "directory", "claim", "residency")
+            .map(stage -> "dev.tenure.core.object." + stage)
+            .toList();
+    for (int index = 1; index < stages.size(); index++) {
+      noClasses()
+          .that()
+          .resideInAPackage(stages.get(index))
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(stages.subList(0, index).toArray(String[]::new))
           .check(CORE);
     }
   }

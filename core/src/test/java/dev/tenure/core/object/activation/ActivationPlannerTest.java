@@ -102,6 +102,6 @@ class ActivationPlannerTest {
 
   private static Member createMember(int index) {
     var id = new UUID(0, index);
-    return new Member(new IncarnationId(id), PEER);
+    return new Member(new IncarnationId(id), new Peer(id, id, "node-" + index, "zone", "node:1", "00"));
   }
 }
