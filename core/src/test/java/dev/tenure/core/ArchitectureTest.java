@@ -13,8 +13,8 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import dev.tenure.core.object.turn.Work;
 import dev.tenure.core.port.Turn;
 import java.util.List;
-import java.util.stream.Stream;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Keeps the core deterministic: it reaches the outside only through {@code core.port}. */

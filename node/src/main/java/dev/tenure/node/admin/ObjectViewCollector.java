@@ -1,16 +1,15 @@
 package dev.tenure.node.admin;
 
-import dev.tenure.core.model.ObjectIdCodec;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.CoreNode;
 import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.model.ObjectIdCodec;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.monitoring.ObjectStatus;
 import dev.tenure.core.peer.Service;
 import dev.tenure.core.port.Bucket.Found;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.Scheduler;
-import dev.tenure.core.storage.history.Fields;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.node.admin.MemberQuery.Answer;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryConfig;
@@ -345,6 +346,8 @@ public class HeadWitnessTest extends DamageFixture {
     SimulatedNode late = objects.fleet.getNodes().getFirst();
     Map<String, byte[]> head = bucket.copyKeys(HEAD_KEY);
     late.getBucketFaults().unavailablePrefix = HEAD_KEY;
+    // The node that closes the log also drains it, which needs the head.
+    late.getBucketFaults().unwritablePrefix = Lease.getKey(owner.getLogStatus().incarnation());
     activateOn(late);
     objects.runFor(Duration.ofMillis(100));
     killOwnerAndDrain(Map.of());

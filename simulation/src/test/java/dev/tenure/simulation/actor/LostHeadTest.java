@@ -330,8 +330,9 @@ class LostHeadTest extends DamageFixture {
     var random = objects.world.getRandom();
     var entriesByPosition = new LinkedHashMap<Position, String>();
     var earlierHeads = new ArrayList<Map<String, byte[]>>(List.of(Map.of()));
+    boolean wasDamaged = false;
     for (int step = 0; step < 20; step++) {
-      repairIfRefused();
+      wasDamaged |= repairIfRefused();
       Position position = objects.post(FIRST, "put key%d 1".formatted(step)).position();
       assertThat(entriesByPosition.put(position, "key%d=1".formatted(step)))
           .as("an earlier write at %s", position)
@@ -357,22 +358,25 @@ class LostHeadTest extends DamageFixture {
     }
     waitForRelease();
 
-    repairIfRefused();
+    wasDamaged |= repairIfRefused();
     List<String> entries = List.of(objects.get(FIRST, "get").body().split(" "));
     entriesByPosition.forEach(
         (position, entry) ->
             assertThat(presentPosition(position))
                 .as("the answer to %s of %s in %s", position, entry, entries)
                 .isEqualTo(entries.contains(entry) ? 200 : 409));
+    // A lost head is reported even if its repair finds every write.
     assertThat(objects.readLossReports().isEmpty())
-        .isEqualTo(entries.containsAll(entriesByPosition.values()));
+        .isEqualTo(!wasDamaged && entries.containsAll(entriesByPosition.values()));
   }
 
-  private void repairIfRefused() {
-    if (objects.get(FIRST, "get").body().startsWith("corrupt_data")) {
+  private boolean repairIfRefused() {
+    boolean isRefused = objects.get(FIRST, "get").body().startsWith("corrupt_data");
+    if (isRefused) {
       objects.runFor(Duration.ofMinutes(1));
       repairObject(true);
     }
+    return isRefused;
   }
 
   /** Also waits for the image. */

@@ -4,6 +4,9 @@ import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.core.object.actor.Actor;
+import dev.tenure.core.object.host.ObjectHost;
+import dev.tenure.core.session.endpoint.ObjectDirectory;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.FrameFaults;
@@ -11,9 +14,6 @@ import dev.tenure.wire.PeerProtocol;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import dev.tenure.core.object.actor.Actor;
-import dev.tenure.core.object.host.ObjectHost;
-import dev.tenure.core.session.endpoint.ObjectDirectory;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -130,8 +130,16 @@ class OwnerBatchTest extends DamageFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"4, 5, false", "5, 4, false", "5, 5, false", "4, 5, true", "5, 4, true", "5, 5, true"})
-  void findsOneOwnerAmongManyNewNames(int creatorProtocol, int ownerProtocol, boolean isLinkBroken) {
+  @CsvSource({
+    "4, 5, false",
+    "5, 4, false",
+    "5, 5, false",
+    "4, 5, true",
+    "5, 4, true",
+    "5, 5, true"
+  })
+  void findsOneOwnerAmongManyNewNames(
+      int creatorProtocol, int ownerProtocol, boolean isLinkBroken) {
     restartWithProtocol(creator, creatorProtocol);
     restartWithProtocol(peer, ownerProtocol);
     ObjectId owned = ids.get(NAME_COUNT / 2);

@@ -12,6 +12,7 @@ import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketStore;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,7 +23,7 @@ class TakeoverOrderScenarioTest {
   void writesPassTheIdleObjectsOfADeadNode(boolean areSocketsAtOwner, boolean hasHeirs) {
     var notes = new NoteFleet(3);
     SimulatedNode dead = notes.fleet.getNodes().getFirst();
-    var clients = new ArrayList<SimulatedClient>();
+    var clients = new LinkedHashMap<ObjectId, SimulatedClient>();
     // An heir waits for no bucket write, and starts 300 objects in the time of one failover.
     int objectCount = hasHeirs ? 900 : 300;
     for (int index = 0; clients.size() < objectCount; index++) {
@@ -32,7 +33,7 @@ class TakeoverOrderScenarioTest {
         SimulatedClient client = notes.subscribe(id, new SessionListener() {});
         client.setNodeFilter(node -> node.equals(dead) == (areSocketsAtOwner && dead.isRunning()));
         client.breakSocket(0);
-        clients.add(client);
+        clients.put(id, client);
       }
     }
     notes.fleet.runFor(Duration.ofSeconds(5));
@@ -44,6 +45,7 @@ class TakeoverOrderScenarioTest {
     }
     // Some objects have moved toward their sockets by now.
     int lostCount = NoteFleet.getStatus(dead).residentCount();
+    clients.keySet().removeIf(id -> !notes.findOwner(id).equals(dead));
     String leaseKey = Lease.getKey(dead.getLogStatus().incarnation());
     dead.kill();
     if (!hasHeirs) {
@@ -53,11 +55,12 @@ class TakeoverOrderScenarioTest {
     long startedCount = notes.getEventCount("state_prefetched");
     assertThat(startedCount).isLessThanOrEqualTo(64);
     var results = new ArrayList<CallResult>();
-    clients
-        .subList(objectCount - 10, objectCount)
+    clients.sequencedValues().reversed().stream()
+        .limit(30)
         .forEach(client -> client.getSession().send(new byte[1], results::add));
     notes.fleet.runFor(Duration.ofMillis(50));
-    assertThat(notes.getEventCount("state_prefetched") - startedCount).isBetween(5L, 10L);
+    // Up to a third of these objects are among those that have started already.
+    assertThat(notes.getEventCount("state_prefetched") - startedCount).isBetween(15L, 30L);
 
     for (SimulatedNode node : notes.fleet.getNodes()) {
       node.getBucketFaults().clear();
@@ -66,14 +69,14 @@ class TakeoverOrderScenarioTest {
       node.getBucketFaults().addedOneWayNanos = Duration.ofMillis(hasHeirs ? 20 : 0).toNanos();
     }
 
-    // An heir starts all idle objects without the bucket, while a write or two still need a read.
-    notes.waitUntil("the writes are answered", () -> results.size() >= (hasHeirs ? 8 : 10));
+    // An heir starts all idle objects without the bucket, while a few writes still need a read.
+    notes.waitUntil("the writes are answered", () -> results.size() >= (hasHeirs ? 24 : 30));
 
     String startEvent = hasHeirs ? "object_inherited" : "object_claimed_with_tail";
     assertThat(notes.getEventCount(startEvent)).isLessThan(lostCount);
     notes.fleet.runFor(Duration.ofSeconds(2));
     assertThat(notes.getEventCount(startEvent)).isEqualTo(lostCount);
-    assertThat(results).hasSize(10);
+    assertThat(results).hasSize(30);
   }
 
   private static void forbidHeirs(BucketStore bucket, String leaseKey) {

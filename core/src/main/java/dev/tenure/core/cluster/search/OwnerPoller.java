@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the other members for the owners of objects, on behalf of all shards. A round sends each
- * member one batch with all questions that wait for it. The next round follows after a time for each
- * batch, so a node sends at most a constant rate of them, whatever the number of names and members.
+ * member one batch with all questions that wait for it. The next round follows after a time for
+ * each batch, so a node sends at most a constant rate of them, whatever the number of names and
+ * members.
  *
  * <p>Thread: the log's loop.
  */

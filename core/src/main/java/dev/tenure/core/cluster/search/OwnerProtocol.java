@@ -1,10 +1,10 @@
 package dev.tenure.core.cluster.search;
 
-import dev.tenure.core.model.ObjectIdCodec;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.model.Address;
 import dev.tenure.core.model.Countdown;
+import dev.tenure.core.model.ObjectIdCodec;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.peer.IndirectCaller;
 import dev.tenure.core.peer.Messenger;
@@ -12,7 +12,6 @@ import dev.tenure.core.peer.Service;
 import dev.tenure.core.port.PeerNetwork.Lane;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
-
 import dev.tenure.wire.MalformedDataException;
 import dev.tenure.wire.PeerProtocol;
 import java.util.ArrayList;

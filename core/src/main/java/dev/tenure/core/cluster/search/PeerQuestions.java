@@ -6,7 +6,6 @@ import dev.tenure.core.cluster.search.PendingQuery.Answer;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.port.Cancellable;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -137,7 +136,8 @@ final class PeerQuestions {
     private Cancellable timer = Cancellable.NONE;
 
     void start() {
-      while (!queued.isEmpty() && unanswered.size() < (isSilent ? 1 : OwnerProtocol.MAX_BATCH_SIZE)) {
+      while (!queued.isEmpty()
+          && unanswered.size() < (isSilent ? 1 : OwnerProtocol.MAX_BATCH_SIZE)) {
         unanswered.add(queued.removeFirst());
       }
       timer = context.scheduler().schedule(overdueNanos, this::handleOverdue);

@@ -185,7 +185,8 @@ final class Lookup<R extends ResidentObject> {
         HostError.of(
             ErrorCode.UNAVAILABLE,
             silent.isEmpty()
-                ? "object %s waits for the bucket or for the recovery of its last owner".formatted(id)
+                ? "object %s waits for the bucket or for the recovery of its last owner"
+                    .formatted(id)
                 : "no witness confirms a head of %s, and node %s, which may run it, does not answer"
                     .formatted(id, silent.getFirst().peer().name()));
     // Another node would ask all peers again, and helps only if this one is cut off.

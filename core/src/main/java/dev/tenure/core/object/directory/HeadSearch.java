@@ -88,8 +88,7 @@ public record HeadSearch(
             case Damaged damaged -> findOwnerOfDamagedHead(damaged);
             case Intact intact when intact.witness().isFromHead() ->
                 callback.accept(new HeadFound(intact));
-            case Intact unconfirmed ->
-                finding.await(found -> handleFinding(unconfirmed, found));
+            case Intact unconfirmed -> finding.await(found -> handleFinding(unconfirmed, found));
           }
         });
   }

@@ -70,7 +70,8 @@ public final class RivalCreators {
           if (found.owner().isPresent() || !found.silent().isEmpty() || found.isDelayed()) {
             finish.accept(found);
           } else {
-            search.findOwnerWithoutWitness(objectId, processId -> !rivalIds.contains(processId), finish);
+            search.findOwnerWithoutWitness(
+                objectId, processId -> !rivalIds.contains(processId), finish);
           }
         });
   }

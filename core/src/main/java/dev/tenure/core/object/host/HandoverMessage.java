@@ -2,10 +2,9 @@ package dev.tenure.core.object.host;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tenure.core.model.ObjectIdCodec;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.IncarnationId;
-import dev.tenure.core.storage.history.Fields;
+import dev.tenure.core.model.ObjectIdCodec;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.wire.ByteReader;

@@ -1,16 +1,15 @@
 package dev.tenure.core.session.routing;
 
-import dev.tenure.core.model.ObjectIdCodec;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.ObjectIdCodec;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.session.endpoint.ObjectDirectory.Hints;
 import dev.tenure.core.session.endpoint.PlainMessage;
 import dev.tenure.core.session.endpoint.SessionAttachment;
-import dev.tenure.core.storage.history.Fields;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.ClientFrame;

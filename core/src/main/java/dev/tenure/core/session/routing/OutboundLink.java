@@ -1,8 +1,8 @@
 package dev.tenure.core.session.routing;
 
-import dev.tenure.core.model.ObjectIdCodec;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.Member;
+import dev.tenure.core.model.ObjectIdCodec;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.port.SlicedVisit;
 import dev.tenure.core.session.endpoint.BodyStream;
@@ -11,7 +11,6 @@ import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.session.endpoint.SessionEvent;
 import dev.tenure.core.session.output.FeedTable;
-import dev.tenure.core.storage.history.Fields;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.HostError;

@@ -1,9 +1,7 @@
 package dev.tenure.core.storage.history;
 
-import dev.tenure.api.ObjectId;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
-import dev.tenure.wire.MalformedDataException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -39,5 +37,4 @@ public final class Fields {
   static <T> @Nullable T readOptional(ByteReader reader, Function<ByteReader, T> readValue) {
     return reader.readBoolean() ? readValue.apply(reader) : null;
   }
-
 }

@@ -1,10 +1,10 @@
 package dev.tenure.core.storage.history;
 
-import dev.tenure.core.model.ObjectIdCodec;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.bucket.Envelope;
 import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.ObjectIdCodec;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Succession;
 import dev.tenure.core.model.Verdict;

@@ -1,11 +1,11 @@
 package dev.tenure.core.storage.history;
 
-import dev.tenure.core.model.ObjectIdCodec;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.Envelope;
 import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.ObjectIdCodec;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.storage.state.AppliedWork;

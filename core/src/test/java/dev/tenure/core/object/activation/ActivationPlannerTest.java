@@ -102,6 +102,7 @@ class ActivationPlannerTest {
 
   private static Member createMember(int index) {
     var id = new UUID(0, index);
-    return new Member(new IncarnationId(id), new Peer(id, id, "node-" + index, "zone", "node:1", "00"));
+    return new Member(
+        new IncarnationId(id), new Peer(id, id, "node-" + index, "zone", "node:1", "00"));
   }
 }
