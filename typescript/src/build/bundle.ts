@@ -116,7 +116,6 @@ async function compileRuntime() {
     outdir: '.',
     outExtension: { '.js': '.mjs' },
     platform: 'node',
-    keepNames: true,
     sourceRoot: `${pathToFileURL(WORKER_DIRECTORY).href}/`,
   } as const;
   const worker = await runEsbuild({

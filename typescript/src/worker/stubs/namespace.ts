@@ -8,7 +8,7 @@ import type {
   StreamReference,
 } from '../protocol.js';
 import { registerHostClass } from '../storage/cloneable.js';
-import { findSignal, Request } from '../web/http.js';
+import { findSignal, Request, setResponseUrl, type Response } from '../web/http.js';
 import { decodeResponse, encodeRequest } from '../web/messages.js';
 import { followRedirects } from '../web/redirects.js';
 import { CallSequence } from './call-order.js';
@@ -19,6 +19,8 @@ export type Invoker = (
   target: ObjectAddress,
   request: BufferedRequest,
 ) => Promise<BufferedResponse>;
+
+const FIRST_REDIRECT_STATUS = 300;
 
 /** The call itself goes on, but the stream of its response is cancelled. */
 function stopWaitingOnAbort(
@@ -49,50 +51,85 @@ function cancelOnAbort(stream: StreamReference, signal: AbortSignal): void {
   }
 }
 
-/** Any member other than `id`, `name` and `fetch` is an RPC. Requests leave in the order of the calls. */
-function createStub(id: DurableObjectId, invoke: Invoker): object {
-  const calls = new CallSequence();
-  let lastRequest: Promise<unknown> = Promise.resolve();
-  const sendRequest = async (
-    buildRequest: () => BufferedRequest | Promise<BufferedRequest>,
-    signal?: AbortSignal | null,
-  ) => {
-    const buffering = Promise.allSettled([callAsPromise(buildRequest), lastRequest]);
-    lastRequest = buffering.then(() => undefined);
-    const [request] = await buffering;
-    if (request.status === 'rejected') {
-      throw request.reason;
-    }
-    const owner = getCurrentSection()?.gate.owner;
-    const { stream } = request.value;
-    const sendCall = async () => {
-      let response: BufferedResponse | undefined;
-      try {
-        await owner?.waitForOutputGate();
-        const target = DurableObjectId.getAddress(id);
-        signal?.throwIfAborted();
-        const outcome = calls.sendCall(request.value, (ordered) => invoke(target, ordered));
-        return (response = await (signal ? stopWaitingOnAbort(outcome, signal) : outcome));
-      } finally {
-        // The node does this after a streamed response.
-        if (stream && !response?.stream) {
-          cancelStream(stream, 'the request has ended before its body was read');
-        }
-      }
-    };
-    return runGatedIo(sendCall);
-  };
-  const callMember = (member: string, parameters: unknown[] | null) =>
-    sendRequest(() => encodeRpcRequest(member, parameters)).then(decodeRpcResponse);
-  const fetch = async (input: RequestInfo | URL, init?: RequestInit) => {
-    const request = new Request(input, init);
-    const sendFetch = (outbound: BufferedRequest | Promise<BufferedRequest>) =>
-      sendRequest(() => outbound, findSignal(request)).then(decodeResponse);
-    const first = encodeRequest(request);
-    const response = await sendFetch(first);
-    return followRedirects(request.redirect, await first, response, sendFetch);
-  };
+/** Sends the calls of one stub in their order. Each promise costs calls of Node's hooks. */
+class Caller {
+  readonly #target: ObjectAddress;
+  readonly #invoke: Invoker;
+  readonly #calls = new CallSequence();
+  /** Settles when the last call that has to wait for a body, its own or an earlier one, can leave. */
+  #lastWait: Promise<unknown> | undefined;
 
+  constructor(target: ObjectAddress, invoke: Invoker) {
+    this.#target = target;
+    this.#invoke = invoke;
+  }
+
+  async callMember(member: string, parameters: unknown[] | null): Promise<unknown> {
+    return decodeRpcResponse(await this.#sendRequest(encodeRpcRequest(member, parameters)));
+  }
+
+  async fetch(input: unknown, init?: RequestInit): Promise<Response> {
+    const request = new Request(input, init);
+    const signal = findSignal(request);
+    const first = encodeRequest(request);
+    const decoded = decodeResponse(await this.#sendRequest(first, signal));
+    const response = decoded instanceof Promise ? await decoded : decoded;
+    if (request.redirect === 'manual' || response.status < FIRST_REDIRECT_STATUS) {
+      setResponseUrl(response, request.url, false);
+      return response;
+    }
+    return followRedirects(request.redirect, await first, response, (next) =>
+      this.#sendRequest(next, signal).then(decodeResponse),
+    );
+  }
+
+  #sendRequest(
+    request: BufferedRequest | Promise<BufferedRequest>,
+    signal?: AbortSignal,
+  ): Promise<BufferedResponse> {
+    if (!(request instanceof Promise) && this.#lastWait === undefined) {
+      return this.#startCall(request, signal);
+    }
+    const wait = Promise.allSettled([request, this.#lastWait]);
+    const settled = (this.#lastWait = wait.then(() => undefined));
+    return wait.then(([outcome]) => {
+      this.#lastWait = this.#lastWait === settled ? undefined : this.#lastWait;
+      if (outcome.status === 'rejected') {
+        throw outcome.reason;
+      }
+      return this.#startCall(outcome.value, signal);
+    });
+  }
+
+  #startCall(request: BufferedRequest, signal: AbortSignal | undefined): Promise<BufferedResponse> {
+    const owner = getCurrentSection()?.gate.owner;
+    const sendCall = () => {
+      signal?.throwIfAborted();
+      const outcome = this.#calls.sendCall(request, (call) => this.#invoke(this.#target, call));
+      return signal ? stopWaitingOnAbort(outcome, signal) : outcome;
+    };
+    const start = owner ? () => owner.waitForOutputGate().then(sendCall) : sendCall;
+    const { stream } = request;
+    return runGatedIo(stream ? () => endBodyAfter(callAsPromise(start), stream) : start);
+  }
+}
+
+/** Cancels the rest of a request's body. After a streamed response, the node does that. */
+async function endBodyAfter(
+  outcome: Promise<BufferedResponse>,
+  stream: StreamReference,
+): Promise<BufferedResponse> {
+  const response = await outcome.catch(() => undefined);
+  if (response?.stream === undefined) {
+    cancelStream(stream, 'the request has ended before its body was read');
+  }
+  return outcome;
+}
+
+/** Any member other than `id`, `name` and `fetch` is an RPC. */
+function createStub(id: DurableObjectId, invoke: Invoker): object {
+  const caller = new Caller(DurableObjectId.getAddress(id), invoke);
+  const fetch = (input: unknown, init?: RequestInit) => caller.fetch(input, init);
   return new Proxy(
     { id, name: id.name, fetch },
     {
@@ -102,8 +139,8 @@ function createStub(id: DurableObjectId, invoke: Invoker): object {
           return Reflect.get(target, member);
         }
         const readProperty: PromiseLike<unknown>['then'] = (onValue, onError) =>
-          callMember(member, null).then(onValue, onError);
-        const callMethod = (...parameters: unknown[]) => callMember(member, parameters);
+          caller.callMember(member, null).then(onValue, onError);
+        const callMethod = (...parameters: unknown[]) => caller.callMember(member, parameters);
         return Object.assign(callMethod, { then: readProperty });
       },
     },

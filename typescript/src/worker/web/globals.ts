@@ -10,6 +10,7 @@ import 'core-js/modules/es.promise.with-resolvers.js';
 import 'core-js/es/set/index.js';
 import { runComputation } from '../input-gate.js';
 import { installExtensions } from './extensions.js';
+import { DurableObjectId } from '../stubs/object-id.js';
 import { fetch } from './fetch.js';
 import { installHeaders } from './headers.js';
 import { Request, Response } from './http.js';
@@ -52,6 +53,10 @@ export function installGlobals(): void {
   installHeaders();
   installExtensions();
   AbortSignal.timeout = createTimeoutSignal;
+  // The bundler renames these. Its `keepNames` would instead define a name on every closure.
+  for (const [name, value] of Object.entries({ Request, Response, WebSocket, DurableObjectId })) {
+    Object.defineProperty(value, 'name', { value: name });
+  }
   const globals = {
     self: globalThis,
     fetch,

@@ -258,7 +258,7 @@ export class Response extends Body {
   static {
     isEncodedManually = (response) => response.#isEncodedManually;
     setResponseUrl = (response, url, isRedirected) => {
-      response.#url = url;
+      response.#url = url.replace(/#.*/, '');
       response.#isRedirected = isRedirected;
     };
   }

@@ -51,7 +51,7 @@ export async function followRedirects<Outbound extends OutboundRequest>(
     const isRedirect = mode !== 'manual' && REDIRECT_STATUSES.has(response.status);
     const location = isRedirect ? response.headers.get('location') : null;
     if (location === null) {
-      setResponseUrl(response, request.url.replace(/#.*/, ''), redirectCount > 0);
+      setResponseUrl(response, request.url, redirectCount > 0);
       return response;
     }
     await response.body?.cancel();
