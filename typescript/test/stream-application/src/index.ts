@@ -74,6 +74,8 @@ export default {
         return serveOperation(request, {
           addCount: (...call) => context.waitUntil(stub.addCount(...call)),
         });
+      case 'uncounted':
+        return serveOperation(request, { addCount: () => undefined });
       case 'wrapped': {
         const response = await stub.fetch(request);
         return new Response(response.body, response);
