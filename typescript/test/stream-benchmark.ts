@@ -1,5 +1,6 @@
 /**
- * Measures streamed bodies on three local nodes: the first byte, the rate, and the peak memory.
+ * Measures streamed bodies on three local nodes: the first byte, the rate, and the memory of the
+ * workers. A node has a heap of 1 GiB.
  * Every byte count and a sample of the bytes are checked. From the repository's root:
  *
  *     npx esbuild typescript/test/stream-benchmark.ts --bundle --platform=node --format=esm |
@@ -24,9 +25,11 @@ interface DevNode {
   url: string;
 }
 
-function readResidentMib(pid: number | string): number {
-  const status = readFileSync(`/proc/${pid}/status`, 'utf8');
-  return Math.round(Number(/VmHWM:\s*(\d+)/.exec(status)?.[1]) / 1024);
+/** Returns the largest private memory among the processes `pids`. */
+function readPrivateMib(pids: (number | string)[]): number {
+  const readKib = (pid: number | string) =>
+    Number(/RssAnon:\s*(\d+)/.exec(readFileSync(`/proc/${pid}/status`, 'utf8'))?.[1]);
+  return Math.round(Math.max(...pids.map(readKib)) / 1024);
 }
 
 async function measureRate(transfer: (byteCount: number) => Promise<unknown>): Promise<string> {
@@ -63,6 +66,10 @@ async function measureRoutes(nodes: DevNode[]): Promise<void> {
     'local object': `${owner?.url}/wrapped/a`,
     'remote object': `${other?.url}/wrapped/a`,
   };
+  const parents = nodes.map(({ pid }) => pid).join();
+  const workers = execFileSync('pgrep', ['-P', parents], { encoding: 'utf8' }).trim().split('\n');
+  const workerMib = [readPrivateMib(workers)];
+  const sampler = setInterval(() => workerMib.push(readPrivateMib(workers)), 200).unref();
   for (const [name, url] of Object.entries(routes)) {
     const download = await measureRate(async (byteCount) =>
       checkPattern(await openResponse(`${url}/download?count=${byteCount}`)),
@@ -73,24 +80,28 @@ async function measureRoutes(nodes: DevNode[]): Promise<void> {
     const firstByte = await measureFirstByte(url);
     console.log(`${name}: download ${download}, upload ${upload}, first byte ${firstByte}`);
   }
-  const parents = nodes.map(({ pid }) => pid);
-  const workers = execFileSync('pgrep', ['-P', parents.join()], { encoding: 'utf8' }).trim();
-  const workerMib = Math.max(...workers.split('\n').map(readResidentMib));
-  console.log(`peak MiB: node ${Math.max(...parents.map(readResidentMib))}, worker ${workerMib}`);
+  clearInterval(sampler);
+  console.log(`MiB of a worker: ${workerMib[0]} at first, ${Math.max(...workerMib)} at most`);
 }
 
 const directory = mkdtempSync(join(tmpdir(), 'tenure-streams-'));
 const options = ['--data-dir', directory, '--base-port', process.env.BASE_PORT ?? '7000'];
-const dev = spawn('bin/tenure', ['dev', ...options, '--app', 'typescript/test/stream-application'], {
-  env: { ...process.env, TENURE_JAVA_OPTS: '-Xmx1g' },
-  stdio: 'ignore',
-});
+const dev = spawn(
+  'bin/tenure',
+  ['dev', ...options, '--app', 'typescript/test/stream-application'],
+  {
+    env: { ...process.env, TENURE_JAVA_OPTS: '-Xmx1g' },
+    stdio: 'ignore',
+  },
+);
 try {
   const clusterPath = join(directory, 'cluster.json');
   while (!existsSync(clusterPath) && dev.exitCode === null) {
     await setTimeout(100);
   }
-  await measureRoutes((JSON.parse(readFileSync(clusterPath, 'utf8')) as { nodes: DevNode[] }).nodes);
+  await measureRoutes(
+    (JSON.parse(readFileSync(clusterPath, 'utf8')) as { nodes: DevNode[] }).nodes,
+  );
 } finally {
   if (dev.kill()) {
     await once(dev, 'exit');

@@ -77,14 +77,16 @@ function checkCollectedSize(byteCount: number, maxBytes: number, limitName: stri
   }
 }
 
-/** Returns the content of `stream`. Beyond a limit it cancels the stream, and throws. */
+/** Returns the content of `stream`. Beyond a limit, or with `signal`, it cancels the stream, and throws. */
 export async function collectStream(
   stream: ReadableStream<unknown>,
   maxBytes = Infinity,
+  signal?: AbortSignal,
 ): Promise<Uint8Array<ArrayBuffer>> {
   const reader = stream.getReader();
   const chunks: Uint8Array[] = [];
   let [byteCount, chargedBytes] = [0, 0];
+  signal?.addEventListener('abort', () => void reader.cancel().catch(() => undefined));
   try {
     for (;;) {
       const knownBytes = Math.max(byteCount, findStreamLength(stream) ?? 0);
@@ -98,6 +100,7 @@ export async function collectStream(
         throw new RefusedError('overloaded', 'the worker is reading too many large bodies whole');
       }
       const { done, value } = await reader.read();
+      signal?.throwIfAborted();
       if (done) {
         break;
       }

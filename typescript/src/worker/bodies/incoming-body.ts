@@ -1,6 +1,7 @@
 import type { FrameBlob } from '../channel.js';
 import { runGatedIo } from '../input-gate.js';
 import type { StreamMessage, StreamReference } from '../protocol.js';
+import { getMaxMemoryBytes } from '../watchdog.js';
 import type { Codec } from '../web/content-encoding.js';
 import {
   addStreamEnd,
@@ -11,10 +12,15 @@ import {
   type StreamEnd,
 } from './stream-link.js';
 
-const [MIN_WINDOW_BYTES, MAX_WINDOW_BYTES] = [64 << 10, 1 << 20];
+const [MIN_WINDOW_BYTES, MAX_WINDOW_BYTES] = [16 << 10, 1 << 20];
 /** The window follows the size of the chunks, as in the node. */
 const CHUNKS_PER_WINDOW = 16;
 const GRANTS_PER_WINDOW = 4;
+/** All windows shrink to the minimum while they take over this part of the worker's memory. */
+const MEMORY_DIVISOR = 16;
+
+/** The windows of the bodies that are still arriving. */
+let totalWindowBytes = 0;
 
 /** Buffers at most a window of a body that the node sends. */
 class Receiver implements StreamEnd {
@@ -22,7 +28,7 @@ class Receiver implements StreamEnd {
   readonly #chunks: Uint8Array<ArrayBuffer>[] = [];
   /** Follows the chunks. */
   #outcome: 'end' | BodyError | undefined;
-  #windowBytes = MIN_WINDOW_BYTES;
+  #windowBytes = 0;
   /** Granted, and not read yet. */
   #grantedBytes = 0;
   #wakeReader: (() => void) | undefined;
@@ -30,6 +36,7 @@ class Receiver implements StreamEnd {
   constructor(id: number) {
     this.#id = id;
     addStreamEnd(id, this);
+    this.#setWindow(MIN_WINDOW_BYTES);
   }
 
   handleMessage(message: StreamMessage, blob: FrameBlob | undefined): void {
@@ -39,6 +46,7 @@ class Receiver implements StreamEnd {
       this.#outcome =
         'reason' in message ? new BodyError(`The body is incomplete: ${message.reason}`) : 'end';
       removeStreamEnd(this.#id);
+      this.#setWindow(0);
     }
     this.#wakeReader?.();
   }
@@ -55,20 +63,28 @@ class Receiver implements StreamEnd {
       this.#wakeReader = undefined;
     }
     const chunk = this.#chunks.shift();
-    if (chunk !== undefined) {
+    if (chunk !== undefined && this.#outcome === undefined) {
       this.#grantedBytes -= chunk.length;
-      const targetBytes = Math.min(CHUNKS_PER_WINDOW * chunk.length, MAX_WINDOW_BYTES);
-      this.#windowBytes = Math.max(MIN_WINDOW_BYTES, targetBytes, this.#windowBytes - chunk.length);
+      const isCrowded = totalWindowBytes > getMaxMemoryBytes() / MEMORY_DIVISOR;
+      const targetBytes = isCrowded
+        ? 0
+        : Math.min(CHUNKS_PER_WINDOW * chunk.length, MAX_WINDOW_BYTES);
+      this.#setWindow(Math.max(MIN_WINDOW_BYTES, targetBytes, this.#windowBytes - chunk.length));
       this.#grantCredit();
-    } else if (this.#outcome instanceof BodyError) {
+    } else if (chunk === undefined && this.#outcome instanceof BodyError) {
       throw this.#outcome;
     }
     return chunk;
   }
 
+  #setWindow(byteCount: number): void {
+    totalWindowBytes += byteCount - this.#windowBytes;
+    this.#windowBytes = byteCount;
+  }
+
   #grantCredit(): void {
     const byteCount = this.#windowBytes - this.#grantedBytes;
-    if (this.#outcome === undefined && byteCount >= this.#windowBytes / GRANTS_PER_WINDOW) {
+    if (byteCount >= this.#windowBytes / GRANTS_PER_WINDOW) {
       this.#grantedBytes += byteCount;
       sendStreamMessage({ t: 'stream', id: this.#id, kind: 'credit', byteCount });
     }

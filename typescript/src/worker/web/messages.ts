@@ -17,9 +17,12 @@ import {
   Response,
   STATUSES_WITHOUT_BODY,
 } from './http.js';
+import { clearTimer, setTimeout } from './timers.js';
 import { getSocketState, SocketState } from './web-socket.js';
 
 const URL_WITH_CREDENTIALS = /^https?:\/\/[^/?#]*@/;
+/** Twice the deadline of a request, so that its repeat can still get the stored response. */
+const COLLECTION_TIMEOUT_MILLIS = 60_000;
 const NO_BYTES = new Uint8Array();
 
 interface EncodedBody {
@@ -81,6 +84,19 @@ function streamContent(content: Content, codec: Codec | undefined): EncodedBody 
   return { body: NO_BYTES, stream };
 }
 
+/** An endless stream would otherwise go on long after its request. */
+async function collectResponse(stream: ReadableStream): Promise<Uint8Array> {
+  const controller = new AbortController();
+  const message = `a response that cannot be streamed took over ${COLLECTION_TIMEOUT_MILLIS} ms`;
+  const abort = () => controller.abort(new RefusedError('too_large', message));
+  const timer = setTimeout(abort, COLLECTION_TIMEOUT_MILLIS);
+  try {
+    return await collectStream(stream, MAX_RESPONSE_BYTES, controller.signal);
+  } finally {
+    clearTimer(timer);
+  }
+}
+
 export function encodeRequest(request: Request): BufferedRequest | Promise<BufferedRequest> {
   const { method, url } = request;
   const parts = getParts(request);
@@ -129,7 +145,7 @@ export async function encodeResponse(
   if (content instanceof Promise) {
     content = await content;
   } else if (!isComplete(content) && !acceptsStream) {
-    content = await collectStream(convertToStream(content), MAX_RESPONSE_BYTES);
+    content = await collectResponse(convertToStream(content));
   }
   if (!(content instanceof Uint8Array) || (acceptsStream && content.length > MAX_RESPONSE_BYTES)) {
     return { status, headers, ...streamContent(content, codec) };

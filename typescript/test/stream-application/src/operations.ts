@@ -1,6 +1,7 @@
 /** What the entry and an object both serve. The last segment of the path names the operation. */
 const encoder = new TextEncoder();
 const CHUNK_BYTES = 64 << 10;
+const PATTERN = Uint8Array.from({ length: CHUNK_BYTES + 251 }, (_, index) => index % 251);
 
 /** Learns what becomes of the streams. */
 export interface Observer {
@@ -9,7 +10,6 @@ export interface Observer {
 
 /** Byte number `offset` of every test body is `offset % 251`. */
 function createPattern(byteCount: number, observer: Observer): ReadableStream<Uint8Array> {
-  const pattern = Uint8Array.from({ length: CHUNK_BYTES + 251 }, (_, index) => index % 251);
   let offset = 0;
   return new ReadableStream({
     pull(controller) {
@@ -18,7 +18,7 @@ function createPattern(byteCount: number, observer: Observer): ReadableStream<Ui
         controller.close();
         return;
       }
-      controller.enqueue(pattern.slice(offset % 251, (offset % 251) + length));
+      controller.enqueue(PATTERN.slice(offset % 251, (offset % 251) + length));
       offset += length;
       observer.addCount('producedBytes', length);
     },

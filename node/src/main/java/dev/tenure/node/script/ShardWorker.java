@@ -268,7 +268,9 @@ final class ShardWorker implements WorkerSupervisor.Worker {
                       scheduler.execute(() -> calls.remove(id));
                     }
                   });
-          send(type, "id", id, properties);
+          batch.add(createOutput(type, "id", id, properties));
+          // The later messages of requests that have started together also share their batches.
+          flushPacer.requestFlush(type.equals("fetch"));
         });
     return answer;
   }

@@ -16,7 +16,7 @@ import java.util.function.Predicate;
  * <p>Invariant: an object follows the sockets that have moved on request. Every other move lowers
  * the sum of the nodes' squared loads, with forwarding counted at both ends, and leaves its target
  * below the load at which that would move objects away. A steady load therefore cannot oscillate.
- * No object with a plain WebSocket moves, because a change of owner closes that.
+ * No object with a plain WebSocket or a streamed body moves, because a change of owner ends that.
  *
  * <p>Thread: any, for one call of {@link #planMoves}.
  */
@@ -131,7 +131,7 @@ public final class MovePlanner {
         .sorted(BY_LOAD.reversed())
         .skip(1)
         .filter(this::isSettled)
-        .filter(each -> each.sockets().plainCount() == 0)
+        .filter(each -> each.sockets().plainCount() == 0 && !each.hasStreams())
         .sorted(
             Comparator.comparing((PlacedObject each) -> each.sockets().localCount() > 0)
                 .thenComparing(order.reversed()))

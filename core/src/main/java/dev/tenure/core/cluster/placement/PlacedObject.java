@@ -3,7 +3,7 @@ package dev.tenure.core.cluster.placement;
 import dev.tenure.core.model.Member;
 
 /** An object with its sockets, which is the unit of placement. Load is as in {@link ObjectLoad}. */
-public record PlacedObject(ObjectLoad object, SocketCensus.Spread sockets) {
+public record PlacedObject(ObjectLoad object, SocketCensus.Spread sockets, boolean hasStreams) {
   private static final double DELIVERIES_PER_UNIT = 200;
 
   /** What forwarding adds at each of its ends, as a share of the forwarded work. */

@@ -89,6 +89,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
   private long timedRequestCount;
   private @Nullable StopReason stopReason;
   private int operationCount;
+  private int uploadCount;
   private long requestCount;
 
   Actor(ActorHost host, OwnedObject owned, ObjectDefinition definition) {
@@ -453,6 +454,11 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
   }
 
   @Override
+  public boolean hasOpenStreams() {
+    return uploadCount > 0 || hasOpenResponses();
+  }
+
+  @Override
   public boolean hasOpenResponses() {
     return openResponses != null && !openResponses.isEmpty();
   }
@@ -489,6 +495,10 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
 
   /** A script that an earlier release has built gets a streamed body whole. */
   private void prepareBody(Exchange exchange, Invocation.Http http) {
+    if (http.bodyStream() != null) {
+      uploadCount++;
+      http.bodyStream().whenFinished(() -> getScheduler().execute(() -> uploadCount--));
+    }
     if (http.bodyStream() == null || runner.hasStreams()) {
       checkLastPosition(new HttpWork(exchange, http, false));
       return;

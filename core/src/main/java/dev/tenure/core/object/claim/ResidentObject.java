@@ -56,6 +56,9 @@ public interface ResidentObject {
 
   int getConnectionCount();
 
+  /** Whether a streamed body is in progress, which a move would fail. */
+  boolean hasOpenStreams();
+
   TypeOptions getTypeOptions();
 
   /** Returns the heap that the actor holds beside the state, and has not reserved. */

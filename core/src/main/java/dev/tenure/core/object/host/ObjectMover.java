@@ -98,7 +98,11 @@ final class ObjectMover<R extends ResidentObject> {
             return;
           }
           ObjectLoad load = object.getLoad();
-          var placed = new PlacedObject(load, host.placement().getSockets(load.id()));
+          var placed =
+              new PlacedObject(
+                  load,
+                  host.placement().getSockets(load.id()),
+                  object.isRunning() && object.getResident().hasOpenStreams());
           measured.add(placed);
           totalLoad[0] += placed.getLoad();
           cappedLoad[0] += placed.getCappedLoad();
@@ -136,10 +140,12 @@ final class ObjectMover<R extends ResidentObject> {
       ClaimedObject<R> object = ownership.findObject(move.object().id());
       if (object != null && object.isRunning() && movingObjects.add(object)) {
         // The target would not learn that the sockets have moved on, and so would not follow them.
-        // A plain socket may also have arrived since the move was planned.
+        // A plain socket or a stream may also have arrived since the move was planned.
         BooleanSupplier isUseful =
             () ->
-                move.isFollowing() ? areSocketsAt(object, move.target()) : !hasPlainSocket(object);
+                move.isFollowing()
+                    ? areSocketsAt(object, move.target())
+                    : !hasImmovableClient(object);
         handOver(
             object,
             move.target(),
@@ -150,8 +156,9 @@ final class ObjectMover<R extends ResidentObject> {
     }
   }
 
-  private boolean hasPlainSocket(ClaimedObject<R> object) {
-    return host.placement().getSockets(object.getId()).plainCount() > 0;
+  private boolean hasImmovableClient(ClaimedObject<R> object) {
+    return host.placement().getSockets(object.getId()).plainCount() > 0
+        || object.getResident().hasOpenStreams();
   }
 
   private boolean areSocketsAt(ClaimedObject<R> object, Member member) {
@@ -163,7 +170,7 @@ final class ObjectMover<R extends ResidentObject> {
 
   /**
    * Offers a large object to another node, when idle ones cannot free enough memory. It has plain
-   * sockets only if all large ones do.
+   * sockets or streams only if all large ones do.
    */
   void moveForMemory() {
     if (!movingObjects.isEmpty() || !mayMove()) {
@@ -182,7 +189,7 @@ final class ObjectMover<R extends ResidentObject> {
             largeObjects.stream()
                 .filter(object -> object.isRunning() && !object.hasRunningCommand())
                 .max(
-                    Comparator.comparing((ClaimedObject<R> object) -> !hasPlainSocket(object))
+                    Comparator.comparing((ClaimedObject<R> object) -> !hasImmovableClient(object))
                         .thenComparingLong(ClaimedObject::getMemoryBytes))
                 .ifPresent(this::offerForMemory));
   }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BodyStream {
   public static final long UNKNOWN_LENGTH = -1;
-  public static final int MIN_WINDOW_BYTES = 16 << 10;
+  public static final int MIN_WINDOW_BYTES = 4 << 10;
   public static final int MAX_WINDOW_BYTES = 1 << 20;
 
   /** How long a consumer may leave a body unread; see {@link #checkStall}. */
@@ -38,8 +38,10 @@ public final class BodyStream {
 
   private static final int GRANTS_PER_WINDOW = 4;
 
-  /** No window grows while its purpose holds more than this part of the budget. */
+  /** Windows are at most small while their purpose holds more than this part of the budget. */
   private static final int BUDGET_DIVISOR = 10;
+
+  private static final int SMALL_WINDOW_BYTES = 32 << 10;
 
   /** Smaller chunks are joined, because the reservation does not cover their headers. */
   private static final int MAX_JOINED_BYTES = 512;
@@ -240,11 +242,13 @@ public final class BodyStream {
 
   /** Credit cannot be taken back, so the window shrinks only by what has been read. */
   private int grantCredit(@Nullable Part part) {
+    boolean isCrowded =
+        budget.getUsedBytes(reservation.getPurpose()) > budget.getLimitBytes() / BUDGET_DIVISOR;
     int targetBytes =
-        budget.getUsedBytes(reservation.getPurpose()) > budget.getLimitBytes() / BUDGET_DIVISOR
-            ? MIN_WINDOW_BYTES
-            : Math.clamp(
-                (long) CHUNKS_PER_WINDOW * lastChunkBytes, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        Math.clamp(
+            (long) CHUNKS_PER_WINDOW * lastChunkBytes,
+            MIN_WINDOW_BYTES,
+            isCrowded ? SMALL_WINDOW_BYTES : MAX_WINDOW_BYTES);
     if (part instanceof Data data && targetBytes < windowBytes) {
       windowBytes = Math.max(targetBytes, windowBytes - data.length());
     } else if (chunks.isEmpty() && targetBytes > windowBytes) {

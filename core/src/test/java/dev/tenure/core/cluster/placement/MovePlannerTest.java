@@ -132,7 +132,7 @@ class MovePlannerTest {
         IntStream.range(0, objectCount)
             .mapToObj(index -> new ObjectId("board", "b" + index))
             .map(id -> new ObjectLoad(id, ObjectKey.of(id), 1, 20, 0, SETTLED_NANOS))
-            .map(object -> new PlacedObject(object, sockets))
+            .map(object -> new PlacedObject(object, sockets, false))
             .toList();
     return new MovePlanner(PlacementConfig.createDefault(), situation, List.of(peer))
         .planMoves(objects)
