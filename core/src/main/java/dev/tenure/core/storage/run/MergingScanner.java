@@ -1,6 +1,7 @@
 package dev.tenure.core.storage.run;
 
 import dev.tenure.core.storage.run.RunEntry.Kind;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,9 +45,11 @@ public final class MergingScanner implements AutoCloseable {
 
   static LayerCursor[] openCursors(
       RunSession session, List<? extends Layer> layers, ScanRange range) {
-    return layers.stream()
-        .flatMap(layer -> layer.openCursors(session, range).stream())
-        .toArray(LayerCursor[]::new);
+    var cursors = new ArrayList<LayerCursor>();
+    for (Layer layer : layers) {
+      cursors.addAll(layer.openCursors(session, range));
+    }
+    return cursors.toArray(new LayerCursor[0]);
   }
 
   /** Continues at the start of the range. The cursors keep their blocks. */

@@ -105,7 +105,8 @@ public final class RunSession implements AutoCloseable {
     reservation.release();
   }
 
-  Step fail(RunFailure cause) {
+  /** Returns FAILED. */
+  public Step fail(RunFailure cause) {
     failure = cause;
     return Step.FAILED;
   }
@@ -120,7 +121,8 @@ public final class RunSession implements AutoCloseable {
     return !budget.isHalfFull(purpose, byteCount);
   }
 
-  void recordEndedFetch() {
+  /** Tells {@link #whenFetched} that something which the session has missed has ended. */
+  public void recordEndedFetch() {
     Runnable task;
     synchronized (this) {
       task = onFetched;

@@ -13,10 +13,10 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An application's keys as a memtable over older layers: memtables that wait for their flush, and
- * sorted runs. A write never reads the older layers, so it cannot miss. {@link LayeredReader} and
- * {@link LayeredScanner} read it. No object uses it yet: journal/decisions/sorted-runs.md has the
- * plan.
+ * An application's keys as a memtable over older layers: memtables that wait for their flush, a
+ * {@link PendingLayer}, and sorted runs. A write never reads the older layers, so it cannot miss.
+ * {@link LayeredReader} and {@link LayeredScanner} read it. No object uses it yet:
+ * journal/decisions/sorted-runs.md has the plan.
  *
  * <p>Thread: one at a time. Any may read the older layers, and a {@link #fork} that nobody changes.
  */
@@ -27,9 +27,9 @@ public final class LayeredState {
   private long modificationCount;
   private boolean isInTransaction;
 
-  /** {@code runs} starts with the newest. */
-  public LayeredState(List<RunRef> runs) {
-    this(new Memtable(!runs.isEmpty()), List.copyOf(runs));
+  /** {@code olderLayers} starts with the newest. */
+  public LayeredState(List<? extends Layer> olderLayers) {
+    this(new Memtable(!olderLayers.isEmpty()), List.copyOf(olderLayers));
   }
 
   private LayeredState(Memtable memtable, List<Layer> olderLayers) {
@@ -137,9 +137,20 @@ public final class LayeredState {
   public long getHeapBytes() {
     long byteCount = 0;
     for (Layer layer : layers) {
-      byteCount += layer instanceof Memtable table ? table.getHeapBytes() : 0;
+      byteCount +=
+          switch (layer) {
+            case Memtable table -> table.getHeapBytes();
+            case PendingLayer pending -> pending.getHeapBytes();
+            default -> 0;
+          };
     }
     return byteCount;
+  }
+
+  /** Returns what was applied to this state, if its memtable was never frozen. */
+  Memtable forkMemtable() {
+    checkNoTransaction();
+    return memtable.fork();
   }
 
   long getModificationCount() {

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: that of a {@link Tree}.
  */
 final class Memtable implements Layer {
+  static final int TREE_COUNT = 3;
+
   /** By this much, the logical size of an entry in a tree exceeds its size in a run. */
   private static final int TREE_OVERHEAD_BYTES = 35;
 
@@ -39,6 +41,11 @@ final class Memtable implements Layer {
     this.changes = changes;
     this.deletedRanges = deletedRanges;
     this.hasOlderLayers = hasOlderLayers;
+  }
+
+  /** Returns the only layer of a state that has {@code values}, which nobody modifies. */
+  static Memtable wrapValues(Tree values) {
+    return new Memtable(values, new Tree(), new Tree(), false);
   }
 
   Memtable fork() {
@@ -128,14 +135,18 @@ final class Memtable implements Layer {
 
   void startUndoLog() {
     values.startUndoLog();
-    changes.startUndoLog();
-    deletedRanges.startUndoLog();
+    if (hasOlderLayers) {
+      changes.startUndoLog();
+      deletedRanges.startUndoLog();
+    }
   }
 
   void endUndoLog(boolean shouldRevert) {
     values.endUndoLog(shouldRevert);
-    changes.endUndoLog(shouldRevert);
-    deletedRanges.endUndoLog(shouldRevert);
+    if (hasOlderLayers) {
+      changes.endUndoLog(shouldRevert);
+      deletedRanges.endUndoLog(shouldRevert);
+    }
   }
 
   private long countEntries() {

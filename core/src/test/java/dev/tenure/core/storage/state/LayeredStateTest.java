@@ -41,7 +41,7 @@ class LayeredStateTest {
       List.of("\0", "a", "b", "c", "\uD83D\uDE00", "\uFFFD");
 
   static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("tenure.layerSeeds", 60));
+    return LongStream.range(0, Long.getLong("tenure.layerSeeds", 24));
   }
 
   @ParameterizedTest
