@@ -90,9 +90,13 @@ public final class SeedRun {
   private static void runPhases(World world, long seed) {
     boolean runsScript = seed >= FIRST_SCRIPT_SEED;
     boolean isBeyondBudget = world.drawChance(BEYOND_BUDGET_SHARE);
+    // A source of its own, so that the world's draws are the same in every phase.
+    SplittableRandom upgradeRandom = new SplittableRandom(~seed).split();
+    UpgradePhase upgrade = UpgradePhase.draw(upgradeRandom);
     CoreConfig config =
-        SimulationConfigs.drawConfig(world, isBeyondBudget ? SHORT_GRACE : LONG_GRACE);
-    world.trace("run", config::toString);
+        upgrade.limitFormat(
+            SimulationConfigs.drawConfig(world, isBeyondBudget ? SHORT_GRACE : LONG_GRACE));
+    world.trace("run", () -> upgrade + " " + config);
     TypeOptions scriptOptions =
         runsScript ? new TypeOptions(List.of(), true, world.drawChance(0.1)) : null;
     var cluster = new SimulatedCluster(world, config, scriptOptions);
@@ -105,6 +109,7 @@ public final class SeedRun {
     fleet.setCpuUtilization(drawCpuUtilization(seed));
     fleet.setMemoryBudgetBytes(world.drawElement(List.of(512L << 10, 2L << 20, 1L << 30)));
     addNodes(fleet);
+    upgrade.start(fleet, upgradeRandom);
     var workload = new Workload(fleet, checker);
     if (runsScript) {
       workload.restrictToScriptCommands();

@@ -34,7 +34,9 @@ class RandomSeedsTest {
             "recovery_raced",
             "seal_answer_unknown",
             "simulated_crash_in_recovery",
+            "simulated_format_enabling",
             "simulated_lost_sector",
+            "simulated_mixed_protocols",
             "simulated_restore",
             "task_retried");
   }

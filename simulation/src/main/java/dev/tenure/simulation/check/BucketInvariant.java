@@ -1,6 +1,8 @@
 package dev.tenure.simulation.check;
 
 import dev.tenure.core.bucket.ConditionalWriter;
+import dev.tenure.core.bucket.Json;
+import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.recovery.LossRecord;
 import dev.tenure.core.model.IncarnationId;
@@ -12,6 +14,7 @@ import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.simulation.port.BucketStore;
 import dev.tenure.simulation.port.World;
+import dev.tenure.wire.FormatVersion;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -34,6 +37,8 @@ public final class BucketInvariant implements BucketStore.Observer {
   /** The highest deleted epoch that any head of each object has had. */
   private final Map<ObjectKey, Long> deletedEpochs = new HashMap<>();
 
+  private int enabledFormat;
+
   private BucketInvariant(BucketStore bucket) {
     this.bucket = bucket;
     this.inspector = new BucketInspector(bucket);
@@ -48,6 +53,9 @@ public final class BucketInvariant implements BucketStore.Observer {
 
   @Override
   public void handleChange(String key, byte @Nullable [] previousBody, byte @Nullable [] body) {
+    if (body != null) {
+      checkFormat(key, body);
+    }
     if (key.startsWith(BLOB_PREFIX)) {
       checkBlobChange(key, previousBody, body);
     } else if (key.startsWith(HistoryKeys.HEAD_PREFIX) || key.startsWith(Lease.PREFIX)) {
@@ -65,6 +73,28 @@ public final class BucketInvariant implements BucketStore.Observer {
                   checkHeadChange(
                       objectKey, Head.decode(objectKey, observed), Head.decode(objectKey, body)),
               () -> checkLeaseChange(Lease.decode(key, observed), Lease.decode(key, body)));
+    }
+  }
+
+  /** Returns the version that an envelope or a JSON document states, or 0 for another body. */
+  public static int readFormatVersion(byte[] body) {
+    return body.length > 4 && body[0] == 'T' && body[1] == 'N'
+        ? body[4]
+        : Json.findFormatVersion(body).orElse(0);
+  }
+
+  /** The previous release must be able to read everything until the newest format is enabled. */
+  private void checkFormat(String key, byte[] body) {
+    if (key.equals(ClusterIdentity.KEY)) {
+      enabledFormat = readFormatVersion(body);
+    } else if (enabledFormat == FormatVersion.MIN_ENABLED
+        && readFormatVersion(body) > enabledFormat) {
+      throw new Violation(
+          "rollback",
+          "%s has format %d, but %d is enabled",
+          key,
+          readFormatVersion(body),
+          enabledFormat);
     }
   }
 

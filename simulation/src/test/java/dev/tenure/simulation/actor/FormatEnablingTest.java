@@ -3,7 +3,9 @@ package dev.tenure.simulation.actor;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static dev.tenure.simulation.actor.ObjectFleet.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tenure.core.bucket.Json;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.wire.FormatVersion;
@@ -67,6 +69,15 @@ class FormatEnablingTest {
         .startsWith("deduplication_expired");
     assertThat(objects.get(FIRST, "get").body()).isEmpty();
     assertThat(StoredFormats.findHighestStoredFormat(objects)).isEqualTo(PREVIOUS_FORMAT);
+  }
+
+  @Test
+  void checkerRefusesAnItemOfAFormatThatIsNotEnabled() {
+    StoredFormats.restartWithFormat(objects, PREVIOUS_FORMAT, LATEST_FORMAT);
+
+    assertThatThrownBy(
+            () -> objects.fleet.getBucket().put("item", null, Json.encode("value", LATEST_FORMAT)))
+        .hasMessageContaining("item has format " + LATEST_FORMAT);
   }
 
   @Test

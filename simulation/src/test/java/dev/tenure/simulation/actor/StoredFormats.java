@@ -3,6 +3,7 @@ package dev.tenure.simulation.actor;
 import dev.tenure.core.CoreConfig;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterIdentity;
+import dev.tenure.simulation.check.BucketInvariant;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketStore;
 
@@ -41,7 +42,7 @@ final class StoredFormats {
   /** Returns the highest version that an envelope or a JSON document in the bucket states. */
   static int findHighestStoredFormat(ObjectFleet objects) {
     return objects.fleet.getBucket().copyKeys("").values().stream()
-        .mapToInt(body -> body[0] == 'T' ? body[4] : Json.findFormatVersion(body).orElse(0))
+        .mapToInt(BucketInvariant::readFormatVersion)
         .max()
         .orElseThrow();
   }
