@@ -7,7 +7,7 @@ A design review ran the tests of 0.3.0 on `b760fb52`, and found relaxed ones tha
 | `PartialFailureScenarioTest`, loss on all nodes | No seed may resign. [The cause is fixed](../bugs/shared-packet-loss-withdrew-a-node.md). |
 | The same, slow CPU | The earlier cases are back, and every sampled seed has a bound on its wait. |
 | `BucketHedgeTest` | It runs with both constructors. A client with its own limiter had no base latency, so commands sent every read to a distant store twice. |
-| `SocketMoveTest`, 6 s | Restored. A last round of moves could end just before half of the timeout, and the node then needed 0.8 s more. Rounds now leave 1 s for that. |
+| `SocketMoveTest`, 6 s | Restored. The first final round of moves ignored the deadline, and after the last one a node needs 0.8 to 1.3 s to close its log. A repeated move now has to leave 1.5 s for that. |
 | `MoveStallTest`, 250 ms | Restored. Its long duplicate is deleted. |
 | `ForcedDeletionTest` | Not restorable: a new key without a time equals one in the damaged chunk. The test now asserts the refusal, and `IdempotencyTimeTest` the key with a time. |
 | `OverloadScenarioTest` | Unchanged: 10 seeds, and 100 in the long tests, which take minutes. |

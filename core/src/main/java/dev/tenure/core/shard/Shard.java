@@ -32,7 +32,7 @@ import java.util.function.Consumer;
  */
 public final class Shard {
   /** After its last socket has left, a node empties and closes its log. */
-  private static final Duration LOG_END_DURATION = Duration.ofSeconds(1);
+  private static final Duration LOG_END_DURATION = Duration.ofMillis(1500);
 
   /** Background requests in flight on all shards together. */
   private static final int BACKGROUND_REQUEST_COUNT = 64;

@@ -434,7 +434,7 @@ class SocketMoveTest {
     client.failHandshakes(Duration.ofHours(1));
     SimulatedNode node = client.getNode();
 
-    // The object's round and the first final round take 2 s each, and so would a further one.
+    // The object's round takes 2 s, and so does each final one.
     node.shutDown(Duration.ofSeconds(12), () -> {});
     objects.runFor(Duration.ofSeconds(6));
 

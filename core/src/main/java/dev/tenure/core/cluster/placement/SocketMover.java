@@ -96,6 +96,9 @@ public final class SocketMover {
 
     boolean isProbed;
 
+    /** Whether an evacuation has ended without all sockets, so that a further one is a repeat. */
+    boolean hasTimedOut;
+
     Group(ObjectId objectId) {
       this.objectId = objectId;
       sweepKey = (ObjectKey.of(objectId).low() >>> 11) * 0x1.0p-53;
@@ -269,6 +272,7 @@ public final class SocketMover {
             () -> {
               if (group.evacuationCallbacks.remove(onDone)) {
                 timeoutTotal++;
+                group.hasTimedOut = true;
                 onDone.run();
               }
             });
@@ -284,8 +288,9 @@ public final class SocketMover {
   }
 
   private void runFinalRound(int roundNumber, long retryDeadlineNanos, Runnable onDone) {
+    boolean mayRepeat = computeRoundEndNanos() - retryDeadlineNanos < 0;
     evacuateGroups(
-        List.copyOf(sweepOrder.values()),
+        sweepOrder.values().stream().filter(group -> mayRepeat || !group.hasTimedOut).toList(),
         () -> {
           if (!groups.isEmpty()
               && departedTotal > 0
