@@ -164,6 +164,8 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 - [Large messages and memory limits of scripts](decisions/script-messages-and-memory.md)
 - [What a script's write costs](decisions/script-write-cost.md)
 - [What a script's transaction owns](decisions/script-transaction-ownership.md)
+- [Building a Wrangler project as Cloudflare would deploy it](decisions/wrangler-projects.md)
+- [What a cluster remembers of its classes, and their ids](decisions/class-types-and-ids.md)
 - [Exceptions that unwind SQLite](decisions/sqlite-interruptions.md)
 
 ## Clients and examples
