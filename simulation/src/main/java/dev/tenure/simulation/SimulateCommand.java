@@ -3,6 +3,7 @@ package dev.tenure.simulation;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import dev.tenure.simulation.fleet.LibraryClient;
+import dev.tenure.simulation.overload.CreationRun;
 import dev.tenure.simulation.overload.OverloadModel;
 import dev.tenure.simulation.overload.OverloadRun;
 import java.time.Duration;
@@ -68,6 +69,16 @@ public final class SimulateCommand {
               description = "Further objects for each node, whose socket never writes.")
           int idleObjectCount) {
     new ScaleRun(System.out).run(nodeCount, idleObjectCount);
+  }
+
+  @Command(name = "creation", description = "Counts what it takes to create objects at once.")
+  void measureCreation(
+      @Parameters(paramLabel = "NODE_COUNT") int nodeCount,
+      @Parameters(paramLabel = "OBJECT_COUNT") int objectCount,
+      @Option(names = "--fault", defaultValue = "NONE", description = "${COMPLETION-CANDIDATES}.")
+          CreationRun.Fault fault,
+      @Option(names = "--seed", defaultValue = "1") long seed) {
+    new CreationRun(seed).run(nodeCount, objectCount, fault, System.out);
   }
 
   @Command(name = "overload", description = "Measures a recovery on a bucket with a capacity.")

@@ -13,7 +13,6 @@ import dev.tenure.simulation.overload.PhaseResult.Latencies;
 import dev.tenure.simulation.port.BucketFaults.Outage;
 import dev.tenure.simulation.port.BucketStore;
 import dev.tenure.simulation.port.BucketUsage.Count;
-import dev.tenure.simulation.port.FrameFaults;
 import dev.tenure.simulation.port.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,11 +45,7 @@ public final class OverloadRun {
     /** The bucket is down for 60 s. */
     BACKLOG,
     /** All boards are created at once. */
-    CREATION,
-    /** The same, while each frame to or from every 30th node takes 250 ms longer. */
-    CREATION_WITH_SLOW_NODES,
-    /** The same, while the loops of one node stand still for the first 12 s. */
-    CREATION_WITH_STALLED_NODE
+    CREATION
   }
 
   private static final int ZONE_COUNT = 3;
@@ -59,9 +54,6 @@ public final class OverloadRun {
   private static final Duration STEADY_DURATION = Duration.ofSeconds(30);
   private static final Duration OUTAGE_DURATION = Duration.ofSeconds(60);
   private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(10);
-  private static final Duration STALL_DURATION = Duration.ofSeconds(12);
-  private static final Duration SLOW_FRAME_DELAY = Duration.ofMillis(250);
-  private static final int NODES_PER_SLOW_NODE = 30;
   private static final Duration INTERVAL = Duration.ofSeconds(5);
 
   private final OverloadModel model;
@@ -90,7 +82,7 @@ public final class OverloadRun {
   /** Returns the result of each phase. The last one is the {@code duration} of the recovery. */
   public List<PhaseResult> run(Scenario scenario, Duration warmUp, Duration duration) {
     startFleet();
-    if (scenario.compareTo(Scenario.CREATION) < 0) {
+    if (scenario != Scenario.CREATION) {
       runSteadyState(warmUp);
     }
     SimulatedNode first = fleet.getNodes().getFirst();
@@ -118,12 +110,7 @@ public final class OverloadRun {
         measurePhase("outage", OUTAGE_DURATION);
         setOutage(Outage.NONE);
       }
-      case CREATION, CREATION_WITH_SLOW_NODES, CREATION_WITH_STALLED_NODE -> {
-        if (scenario == Scenario.CREATION_WITH_SLOW_NODES) {
-          delayFrames();
-        } else if (scenario == Scenario.CREATION_WITH_STALLED_NODE) {
-          world.schedule(STALL_DURATION.toNanos(), first.suspend(false));
-        }
+      case CREATION -> {
         fleet.getBucket().setCapacity(model.createCapacity(world));
         affectedBoards.set(0, model.getBoardCount());
         affectedBoards.stream().forEach(index -> workload.openBoard(index, false));
@@ -156,14 +143,6 @@ public final class OverloadRun {
     fleet.runFor(warmUp.minus(STEADY_DURATION));
     fleet.getBucket().setCapacity(model.createCapacity(world));
     measurePhase("steady state", STEADY_DURATION);
-  }
-
-  private void delayFrames() {
-    var faults = new FrameFaults();
-    faults.delayNanos = SLOW_FRAME_DELAY.toNanos();
-    for (int index = 0; index < model.nodeCount(); index += NODES_PER_SLOW_NODE) {
-      fleet.getNetwork().setFrameFaults(index, faults);
-    }
   }
 
   private void setOutage(Outage outage) {
@@ -297,7 +276,7 @@ public final class OverloadRun {
     var counts = new TreeMap<>(world.getEventCounts());
     fleet.getNodes().stream()
         .flatMap(node -> node.getTraffic().getCounts().entrySet().stream())
-        .filter(entry -> entry.getKey().matches("frames.*|connections.*"))
+        .filter(entry -> entry.getKey().startsWith("frames"))
         .forEach(entry -> counts.merge(entry.getKey(), entry.getValue(), Long::sum));
     return counts;
   }

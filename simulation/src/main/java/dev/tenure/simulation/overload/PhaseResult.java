@@ -13,7 +13,7 @@ import java.util.Map;
  * @param affectedWrites the writes of the boards that lost their owner, or that are new
  * @param firstWrites the first of these for each board
  * @param usage the bucket requests by method and prefix
- * @param eventCounts the events of the nodes, their frames by service, and their new connections
+ * @param eventCounts the events of the nodes, and their frames by service
  * @param exits the time to the exit of each node that was stopped cleanly
  * @param requestsPerMove the bucket requests beyond the steady state's, for each moved board
  */
