@@ -122,11 +122,11 @@ class RestoreAvailabilityTest {
     setOutage(outage);
     if (earlierOutageSeconds > 0) {
       // After its failures, the limiter sends only about one read a second.
-      owner.getLoop(FIRST).runTask(() -> object.readRecords(0, 1, _ -> {}));
+      owner.getLoop(FIRST).runTask(() -> object.getHistoryReader().readRecords(0, 1, _ -> {}));
       objects.runFor(Duration.ofSeconds(earlierOutageSeconds));
     }
 
-    owner.getLoop(FIRST).runTask(() -> object.readRecords(0, 8 << 20, results::add));
+    owner.getLoop(FIRST).runTask(() -> object.getHistoryReader().readRecords(0, 8 << 20, results::add));
     assertThat(budget.getUsedBytes(MemoryPurpose.HISTORY)).isPositive();
     objects.runFor(Duration.ofSeconds(outageSeconds));
 
@@ -154,7 +154,7 @@ class RestoreAvailabilityTest {
     objects.waitUntil(
         "reads have an outage", context.leaseBucket().getAvailability().reads::hasOutage);
 
-    owner.getLoop(FIRST).runTask(() -> object.readRecords(0, 8 << 20, _ -> {}));
+    owner.getLoop(FIRST).runTask(() -> object.getHistoryReader().readRecords(0, 8 << 20, _ -> {}));
     objects.runFor(Duration.ofSeconds(4));
 
     assertThat(context.memory().getBudget().getUsedBytes(MemoryPurpose.HISTORY)).isPositive();

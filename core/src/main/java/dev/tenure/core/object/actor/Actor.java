@@ -541,11 +541,11 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
                     _ -> exchange.finish(new InvocationResult.Failed(failure.toError(), null)));
           }
         });
-    if (owned.needsBucketToCheck(lastPosition)) {
+    if (owned.getHistoryReader().needsBucketToCheck(lastPosition)) {
       failInOutage(checked);
     }
     if (!checked.isComplete()) {
-      owned.findSurvivingPosition(lastPosition, checked::complete);
+      owned.getHistoryReader().findSurvivingPosition(lastPosition, checked::complete);
     }
   }
 

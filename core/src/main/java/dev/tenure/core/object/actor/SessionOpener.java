@@ -212,7 +212,7 @@ final class SessionOpener {
     }
     actor
         .getOwned()
-        .findSurvivingPosition(
+        .getHistoryReader().findSurvivingPosition(
             position,
             result -> {
               if (actor.isStopping()) {

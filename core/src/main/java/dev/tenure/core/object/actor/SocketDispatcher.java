@@ -69,24 +69,24 @@ record SocketDispatcher(Actor actor) implements SessionHandler, ChangeHistory {
 
   @Override
   public long estimateBytesAfter(long sequence) {
-    return actor.getOwned().estimateBytesAfter(sequence);
+    return actor.getOwned().getHistory().interpolateBytesAfter(sequence);
   }
 
   @Override
   public boolean isLocalAfter(long sequence) {
-    return actor.getOwned().isLocalAfter(sequence);
+    return actor.getOwned().getHistory().isLocalAfter(sequence);
   }
 
   @Override
   public long getSupersededBytes() {
-    return actor.getOwned().getSupersededBytes();
+    return actor.getOwned().getMemory().getSupersededBytes();
   }
 
   @Override
   public void readRecords(long afterSequence, long maxBytes, Consumer<List<WriteRecord>> callback) {
     actor
         .getOwned()
-        .readRecords(
+        .getHistoryReader().readRecords(
             afterSequence,
             maxBytes,
             result ->

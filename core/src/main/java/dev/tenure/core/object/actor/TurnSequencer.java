@@ -192,7 +192,7 @@ final class TurnSequencer implements ObjectTurn.Listener {
       detachedTurnsLeft = FAST_TURNS_TO_RETURN;
     }
     lastTurnNanos = host.getScheduler().getMonotonicNanos();
-    actor.getOwned().addWriteOverdraft(completed.takeOverdraftBytes());
+    actor.getOwned().getMemory().addWriteOverdraft(completed.takeOverdraftBytes());
     TurnOutput output = completed.getOutput();
     long queuedBytes = mailbox.getByteCount();
     mailbox.putBack(completed.getItems(), completed.getStartedCount());
@@ -292,7 +292,7 @@ final class TurnSequencer implements ObjectTurn.Listener {
     runtime = null;
     turn = null;
     detachedTurnsLeft = FAST_TURNS_TO_RETURN;
-    actor.getOwned().replaceState(new ObjectState(Objects.requireNonNull(turnStartSnapshot)));
+    actor.getOwned().getResidency().setState(new ObjectState(Objects.requireNonNull(turnStartSnapshot)));
     turnStartSnapshot = null;
     phase = Phase.IDLE;
     resume();
@@ -486,7 +486,7 @@ final class TurnSequencer implements ObjectTurn.Listener {
                   }
                   scheduleLoadCheck(waitedNanos + LOAD_CHECK_NANOS);
                   if (owned.getLog().isBucketFailing()
-                      && (!owned.hasImage() || waitedNanos >= MemoryAccount.WAIT_TIMEOUT_NANOS)) {
+                      && (!owned.getResidency().hasImage() || waitedNanos >= MemoryAccount.WAIT_TIMEOUT_NANOS)) {
                     refuseQueuedRequests();
                   }
                 });

@@ -180,11 +180,6 @@ public final class ClaimedObject<R extends ResidentObject>
   }
 
   @Override
-  public void replaceState(ObjectState newState) {
-    residency.setState(newState);
-  }
-
-  @Override
   public void loadState(Runnable onLoaded) {
     residency.runAfterImageWrite(
         () -> {
@@ -234,16 +229,6 @@ public final class ClaimedObject<R extends ResidentObject>
   }
 
   @Override
-  public long getSupersededBytes() {
-    return getMemory().getSupersededBytes();
-  }
-
-  @Override
-  public void addWriteOverdraft(long byteCount) {
-    getMemory().addWriteOverdraft(byteCount);
-  }
-
-  @Override
   public int getRecentTakeoverCount() {
     return getClaim().takeovers().getRecentCount(host.scheduler().getWallMillis());
   }
@@ -260,48 +245,8 @@ public final class ClaimedObject<R extends ResidentObject>
   }
 
   @Override
-  public void findSurvivingPosition(Position position, Consumer<HistoryResult<Position>> callback) {
-    reader.findSurvivingPosition(position, callback);
-  }
-
-  @Override
-  public boolean needsBucketToCheck(Position position) {
-    return HistoryReader.needsBucketToCheck(getHistory(), position);
-  }
-
-  @Override
-  public void selectLostWrites(
-      List<WriteRecord> salvaged, Consumer<HistoryResult<LostWrites>> callback) {
-    reader.selectLostWrites(salvaged, callback);
-  }
-
-  @Override
-  public long estimateBytesAfter(long sequence) {
-    return getHistory().interpolateBytesAfter(sequence);
-  }
-
-  @Override
-  public boolean isLocalAfter(long sequence) {
-    return getHistory().isLocalAfter(sequence);
-  }
-
-  @Override
-  public void readRecords(
-      long afterSequence, long maxBytes, Consumer<HistoryResult<List<WriteRecord>>> callback) {
-    reader.readRecords(afterSequence, maxBytes, callback);
-  }
-
-  @Override
-  public void readState(HistoryPoint point, Consumer<HistoryResult<RestoredState>> callback) {
-    readState(point, () -> false, callback);
-  }
-
-  /** Once {@code isExpired} is true, a read that has met an unreadable blob is not repeated. */
-  public void readState(
-      HistoryPoint point,
-      BooleanSupplier isExpired,
-      Consumer<HistoryResult<RestoredState>> callback) {
-    reader.readState(point, isExpired, callback);
+  public OwnerHistoryReader getHistoryReader() {
+    return reader;
   }
 
   @Override
@@ -354,6 +299,7 @@ public final class ClaimedObject<R extends ResidentObject>
     return edits;
   }
 
+  @Override
   public StateResidency getResidency() {
     return residency;
   }
@@ -408,11 +354,6 @@ public final class ClaimedObject<R extends ResidentObject>
             prepareRelease(releaseIfIdle);
           }
         });
-  }
-
-  @Override
-  public boolean hasImage() {
-    return residency.hasImage();
   }
 
   @Override
@@ -556,7 +497,8 @@ public final class ClaimedObject<R extends ResidentObject>
     return checkpointer.getOwnedHead().getFirstRequiredOffset();
   }
 
-  ObjectMemory getMemory() {
+  @Override
+  public ObjectMemory getMemory() {
     return residency.getMemory();
   }
 

@@ -107,10 +107,6 @@ public final class ObjectEdits {
     }
   }
 
-  public void findPurgeSequence(HistoryPoint point, Consumer<HistoryResult<Long>> callback) {
-    reader.findPurgeSequence(point, callback);
-  }
-
   void purgeHistory(PurgeRequest request, Consumer<Optional<HostError>> callback) {
     Consumer<HistoryResult<Head>> report =
         purged ->
@@ -191,7 +187,7 @@ public final class ObjectEdits {
 
   /** Replaces all keys with those at {@code point}, with only that state in memory. */
   public void restoreWithoutState(HistoryPoint point, Consumer<Failure<?>> onFailure) {
-    replaceAllKeys(callback -> object.readState(point, callback), onFailure);
+    replaceAllKeys(callback -> reader.readState(point, callback), onFailure);
   }
 
   /** Replaces all keys with those of {@code old}, whose memory it releases with the claim. */

@@ -1,5 +1,7 @@
 package dev.tenure.core.object.claim;
 
+import dev.tenure.core.object.residency.ObjectMemory;
+import dev.tenure.core.object.residency.StateResidency;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.cluster.ReplicatedLog;
@@ -7,6 +9,7 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.model.PurgeRequest;
 import dev.tenure.core.storage.history.Claim;
 import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.Lineage;
@@ -42,28 +45,18 @@ public interface OwnedObject {
   /** Returns the state. It is not available between a hibernation and {@link #loadState}. */
   ObjectState getState();
 
-  /** Replaces the state with an equal one, after a turn that may still touch it was abandoned. */
-  void replaceState(ObjectState state);
+  StateResidency getResidency();
+
+  ObjectMemory getMemory();
 
   /** Whether the node's objects are so far over its memory limit that none may grow. */
   boolean isMemoryExhausted();
-
-  /**
-   * Returns a counter that rises by what a snapshot would retain of the data that writes replace.
-   */
-  long getSupersededBytes();
-
-  /** Takes over a turn's grants of the write overdraft, until the state leaves memory. */
-  void addWriteOverdraft(long byteCount);
 
   /** Returns how many owners in a row, lately, ended without releasing the object. */
   int getRecentTakeoverCount();
 
   /** Reloads the state after {@link ResidentObject#tryHibernate}. On failure it is aborted. */
   void loadState(Runnable onLoaded);
-
-  /** Whether {@link #loadState} has an image, and therefore does not need the bucket. */
-  boolean hasImage();
 
   /** Returns the position of the last write, or {@link Position#START} before the first. */
   Position getLastPosition();
@@ -83,6 +76,11 @@ public interface OwnedObject {
 
   Head getHead();
 
+  /** Returns the history with every appended record. */
+  History getHistory();
+
+  OwnerHistoryReader getHistoryReader();
+
   /** Includes the records that no head holds. */
   Lineage getLineage();
 
@@ -97,35 +95,6 @@ public interface OwnedObject {
    * this epoch and the next sequence. The caller has already applied it to the state.
    */
   long append(WriteRecord record);
-
-  /**
-   * Finds the last write that is not after {@code position} in epoch or in sequence. The result
-   * equals {@code position} exactly if that is in the history or has sequence 0 (R15). The callback
-   * runs inside the call unless the epoch is older than the head's epoch table.
-   */
-  void findSurvivingPosition(Position position, Consumer<HistoryResult<Position>> callback);
-
-  /** Whether {@link #findSurvivingPosition} has to read the bucket. */
-  boolean needsBucketToCheck(Position position);
-
-  /** Finds the {@code salvaged} writes that the history lacks. */
-  void selectLostWrites(List<WriteRecord> salvaged, Consumer<HistoryResult<LostWrites>> callback);
-
-  /** Returns an estimate of the bytes of the records after {@code sequence}. */
-  long estimateBytesAfter(long sequence);
-
-  /** Whether those records need no bucket request. */
-  boolean isLocalAfter(long sequence);
-
-  /**
-   * Reads consecutive records from {@code afterSequence + 1}. It stops at the last one appended
-   * before the call, or at the first that brings the total to {@code maxBytes}.
-   */
-  void readRecords(
-      long afterSequence, long maxBytes, Consumer<HistoryResult<List<WriteRecord>>> callback);
-
-  /** Builds a separate copy of the state as it was at {@code point}. */
-  void readState(HistoryPoint point, Consumer<HistoryResult<RestoredState>> callback);
 
   /**
    * Checkpoints every appended record, unless the log can replace the entry. When {@code onDone}

@@ -36,11 +36,16 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Thread: the event loop.
  */
-record OwnerHistoryReader(
+public record OwnerHistoryReader(
     Ownership<?> ownership, Checkpointer checkpointer, HeadUpdates updates, Retention retention) {
   private static final Logger LOGGER = LoggerFactory.getLogger(OwnerHistoryReader.class);
 
-  void findSurvivingPosition(Position position, Consumer<HistoryResult<Position>> callback) {
+  /**
+   * Finds the last write that is not after {@code position} in epoch or in sequence. The result
+   * equals {@code position} exactly if that is in the history or has sequence 0 (R15). The callback
+   * runs inside the call unless the epoch is older than the head's epoch table.
+   */
+  public void findSurvivingPosition(Position position, Consumer<HistoryResult<Position>> callback) {
     this.<Position>read(
         (history, next) -> createReader().findSurvivingPosition(history, position, next),
         result -> {
@@ -54,7 +59,13 @@ record OwnerHistoryReader(
         });
   }
 
-  void selectLostWrites(List<WriteRecord> salvaged, Consumer<HistoryResult<LostWrites>> callback) {
+  /** Whether {@link #findSurvivingPosition} has to read the bucket. */
+  public boolean needsBucketToCheck(Position position) {
+    return HistoryReader.needsBucketToCheck(checkpointer.getHistory(), position);
+  }
+
+  /** Finds the {@code salvaged} writes that the history lacks. */
+  public void selectLostWrites(List<WriteRecord> salvaged, Consumer<HistoryResult<LostWrites>> callback) {
     read(
         (history, next) ->
             LostWrites.select(
@@ -62,7 +73,11 @@ record OwnerHistoryReader(
         callback);
   }
 
-  void readRecords(
+  /**
+   * Reads consecutive records from {@code afterSequence + 1}. It stops at the last one appended
+   * before the call, or at the first that brings the total to {@code maxBytes}.
+   */
+  public void readRecords(
       long afterSequence, long maxBytes, Consumer<HistoryResult<List<WriteRecord>>> callback) {
     if (failIfDeleted(callback)) {
       return;
@@ -111,7 +126,13 @@ record OwnerHistoryReader(
                 callback.accept(new Failure<>(HistoryResult.Cause.NO_MEMORY, error.message())));
   }
 
-  void readState(
+  /** Builds a separate copy of the state as it was at {@code point}. */
+  public void readState(HistoryPoint point, Consumer<HistoryResult<RestoredState>> callback) {
+    readState(point, () -> false, callback);
+  }
+
+  /** Once {@code isExpired} is true, a read that has met an unreadable blob is not repeated. */
+  public void readState(
       HistoryPoint point,
       BooleanSupplier isExpired,
       Consumer<HistoryResult<RestoredState>> callback) {
@@ -140,7 +161,7 @@ record OwnerHistoryReader(
             }));
   }
 
-  void findPurgeSequence(HistoryPoint point, Consumer<HistoryResult<Long>> callback) {
+  public void findPurgeSequence(HistoryPoint point, Consumer<HistoryResult<Long>> callback) {
     read((history, next) -> createReader().findPurgeSequence(history, point, next), callback);
   }
 

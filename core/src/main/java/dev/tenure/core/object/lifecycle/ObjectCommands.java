@@ -168,8 +168,7 @@ public final class ObjectCommands<R extends ResidentObject> {
       }
       case ObjectCommand.Purge(HistoryPoint point) ->
           object
-              .getEdits()
-              .findPurgeSequence(
+              .getHistoryReader().findPurgeSequence(
                   point,
                   withValue(
                       callback,

@@ -83,7 +83,7 @@ final class PurgeCommands<R extends ResidentObject> {
           requireNonNullElse(
               object.getHistory().findSurvivingPosition(last), new Position(epoch, sequence)));
     } else {
-      object.findSurvivingPosition(last, withValue(callback, purgeThrough));
+      object.getHistoryReader().findSurvivingPosition(last, withValue(callback, purgeThrough));
     }
   }
 

@@ -76,7 +76,7 @@ final class RestoreCommands<R extends ResidentObject> {
       Consumer<Result> callback) {
     Runnable read =
         () ->
-            object.readState(
+            object.getHistoryReader().readState(
                 point,
                 () -> router.isExpired(deadline.getAsLong()),
                 result -> checkState(object, point, result, deadline, callback));

@@ -72,6 +72,7 @@ public final class ObjectMemory {
     }
   }
 
+  /** Takes over a turn's grants of the write overdraft, until the state leaves memory. */
   public void addWriteOverdraft(long byteCount) {
     writeOverdraftBytes += byteCount;
   }
@@ -119,6 +120,9 @@ public final class ObjectMemory {
     return Math.max(0, stateBytes - snapshotBytes);
   }
 
+  /**
+   * Returns a counter that rises by what a snapshot would retain of the data that writes replace.
+   */
   public long getSupersededBytes() {
     return supersededBytes;
   }

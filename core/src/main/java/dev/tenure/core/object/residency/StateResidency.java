@@ -117,6 +117,7 @@ public final class StateResidency {
     images.unpinImage(owner.getKey());
   }
 
+  /** Also replaces the state with an equal one, after a turn that may touch it was abandoned. */
   public void setState(ObjectState newState) {
     state = newState;
     stateBytes = newState.getByteSize();

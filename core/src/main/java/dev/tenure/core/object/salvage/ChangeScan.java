@@ -26,7 +26,7 @@ public record ChangeScan(OwnedObject object, NewerChanges changes, BooleanSuppli
       callback.accept(new HistoryResult.Success<>(true));
       return;
     }
-    object.readRecords(
+    object.getHistoryReader().readRecords(
         afterSequence,
         PAGE_BYTES,
         HistoryResult.chain(

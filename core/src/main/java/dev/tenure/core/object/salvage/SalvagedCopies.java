@@ -91,7 +91,7 @@ public final class SalvagedCopies {
   }
 
   private void readSurvivingPieces(Position position) {
-    object.readState(
+    object.getHistoryReader().readState(
         new HistoryPoint.AtPosition(position),
         result -> {
           pieceOperations.clear();

@@ -168,7 +168,7 @@ record OwnHistory(ObjectRuntime runtime, VisibleRecords visibleRecords) implemen
         (actor, callback) ->
             actor
                 .getOwned()
-                .readState(
+                .getHistoryReader().readState(
                     point,
                     HistoryResult.chain(
                         callback,

@@ -38,7 +38,7 @@ public final class PinnedSnapshots {
   void pin(StateSnapshot snapshot) {
     Pin previous = pins.remove(snapshot.getPosition());
     long supersededBytes =
-        previous == null ? owned.getSupersededBytes() : previous.supersededBytes();
+        previous == null ? owned.getMemory().getSupersededBytes() : previous.supersededBytes();
     pins.put(
         snapshot.getPosition(),
         new Pin(snapshot, supersededBytes, scheduler.getMonotonicNanos() + LIFETIME_NANOS));
@@ -65,7 +65,7 @@ public final class PinnedSnapshots {
     for (Pin pin : pins.values()) {
       sumBytes += pin.snapshot().getHeapBytes();
       supersededBytes =
-          Math.max(supersededBytes, owned.getSupersededBytes() - pin.supersededBytes());
+          Math.max(supersededBytes, owned.getMemory().getSupersededBytes() - pin.supersededBytes());
     }
     return Math.min(sumBytes, supersededBytes);
   }

@@ -120,7 +120,7 @@ final class VisibleRecords {
         };
     actor
         .getOwned()
-        .readRecords(afterSequence, maxBytes, HistoryResult.chain(callback, handlePage));
+        .getHistoryReader().readRecords(afterSequence, maxBytes, HistoryResult.chain(callback, handlePage));
   }
 
   /**
@@ -156,7 +156,7 @@ final class VisibleRecords {
         };
     actor
         .getOwned()
-        .readState(
+        .getHistoryReader().readState(
             new HistoryPoint.AtSequence(afterSequence), HistoryResult.chain(callback, addKeys));
   }
 
@@ -210,7 +210,7 @@ final class VisibleRecords {
         };
     actor
         .getOwned()
-        .readRecords(afterSequence, SCAN_BYTES, HistoryResult.chain(onFailure, handlePage));
+        .getHistoryReader().readRecords(afterSequence, SCAN_BYTES, HistoryResult.chain(onFailure, handlePage));
   }
 
   private static boolean endsOpenCopy(Role role) {
