@@ -131,13 +131,13 @@ public final class IndirectCaller {
     call(
         path,
         service,
-        copyRemaining(request),
+        appendRemaining(request, new ByteWriter()),
         timeoutNanos,
-        result -> result.map(IndirectCaller::copyRemaining).ifPresent(reply));
+        result -> result.map(reader -> appendRemaining(reader, new ByteWriter())).ifPresent(reply));
   }
 
-  private static ByteWriter copyRemaining(ByteReader reader) {
-    return new ByteWriter(reader.getRemaining())
-        .writeRaw(reader.getBuffer(), reader.getIndex(), reader.getRemaining());
+  /** Copies the unread bytes of a frame that is being forwarded. */
+  public static ByteWriter appendRemaining(ByteReader reader, ByteWriter writer) {
+    return writer.writeRaw(reader.getBuffer(), reader.getIndex(), reader.getRemaining());
   }
 }

@@ -73,6 +73,7 @@ class OwnerBatchTest extends DamageFixture {
     assertThat(objects.getEventCount("owner_search_detour")).isLessThanOrEqualTo(3);
     assertThat(getCount(creator, "bucket GET heads")).isEqualTo(NAME_COUNT);
     assertThat(sumCounts("bucket GET permits")).isZero();
+    assertThat(sumCounts("connections opened")).isZero();
   }
 
   @Test
@@ -94,9 +95,8 @@ class OwnerBatchTest extends DamageFixture {
     waitForClaims();
 
     assertThat(detourCount).isLessThanOrEqualTo(30);
-    // Its only further frames are the detours that it has forwarded.
-    assertThat(getCount(other, BATCH_FRAMES) - answerCount)
-        .isLessThanOrEqualTo(getCount(other, "frames INDIRECT_CALL") + 3);
+    // Its only further frames are those of detours, and the replies to earlier ones.
+    assertThat(getCount(other, BATCH_FRAMES) - answerCount).isLessThanOrEqualTo(detourCount + 3);
     assertThat(getCount(creator, "bucket GET heads")).isEqualTo(NAME_COUNT);
     assertThat(objects.getEventCount("owner_hint_requested")).isZero();
   }

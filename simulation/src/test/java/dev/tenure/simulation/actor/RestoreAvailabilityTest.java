@@ -126,7 +126,9 @@ class RestoreAvailabilityTest {
       objects.runFor(Duration.ofSeconds(earlierOutageSeconds));
     }
 
-    owner.getLoop(FIRST).runTask(() -> object.getHistoryReader().readRecords(0, 8 << 20, results::add));
+    owner
+        .getLoop(FIRST)
+        .runTask(() -> object.getHistoryReader().readRecords(0, 8 << 20, results::add));
     assertThat(budget.getUsedBytes(MemoryPurpose.HISTORY)).isPositive();
     objects.runFor(Duration.ofSeconds(outageSeconds));
 

@@ -27,7 +27,7 @@ public final class OwnerPoller {
   private static final long NANOS_PER_BATCH = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long HINT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** A detour opens connections, which must not add to an overload that makes many peers slow. */
+  /** Detours must not add to an overload that makes many peers slow. */
   private static final long NANOS_PER_DETOUR = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final int MAX_DETOUR_BURST = 8;
@@ -46,7 +46,7 @@ public final class OwnerPoller {
     this.context = context;
     this.membership = membership;
     this.isAccepting = isAccepting;
-    this.protocol = new OwnerProtocol(context);
+    this.protocol = new OwnerProtocol(context, membership);
     this.nextRoundNanos = context.getNowNanos();
     this.nextDetourNanos = nextRoundNanos - MAX_DETOUR_BURST * NANOS_PER_DETOUR;
   }

@@ -2,8 +2,10 @@ package dev.tenure.core.cluster.search;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.cluster.ClusterContext;
+import dev.tenure.core.cluster.membership.Membership;
 import dev.tenure.core.model.Address;
 import dev.tenure.core.model.Countdown;
+import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectIdCodec;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.peer.IndirectCaller;
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The messages of the owner search. A batch goes to a peer's log loop, on the connection that load
  * reports keep open. That loop passes each question to its object's shard. A peer of protocol 4
- * gets the single questions instead.
+ * gets the single questions instead. A detour uses those connections too.
  *
  * <p>Thread: the log's loop, except for {@link #registerShard}.
  */
@@ -59,11 +61,13 @@ public final class OwnerProtocol {
 
   private final ClusterContext context;
   private final Messenger messenger;
+  private final Membership membership;
 
-  OwnerProtocol(ClusterContext context) {
+  OwnerProtocol(ClusterContext context, Membership membership) {
+    this.membership = membership;
     this.context = context;
     this.messenger = context.messenger();
-    messenger.registerCall(Service.OWNER_BATCH, (_, request, reply) -> serveBatch(request, reply));
+    messenger.registerCall(Service.OWNER_BATCH, (_, request, reply) -> handleBatch(request, reply));
   }
 
   public static void registerShard(Messenger messenger, ShardHandler handler) {
@@ -89,11 +93,11 @@ public final class OwnerProtocol {
       askShards(peer, intermediary, processId, questions, handler, onEnded);
       return;
     }
-    var request = new ByteWriter().writeUuid(processId).writeVarint(questions.size());
+    var request = new ByteWriter().writeUuid(peer.processId()).writeUuid(processId);
+    request.writeVarint(questions.size());
     questions.forEach(question -> question.write(request));
-    call(
-        new IndirectCaller.Path(Address.ofLog(peer), intermediary),
-        Service.OWNER_BATCH,
+    sendBatch(
+        intermediary == null ? peer : intermediary,
         request,
         reply -> {
           List<Boolean> answers =
@@ -105,6 +109,32 @@ public final class OwnerProtocol {
           }
           onEnded.run();
         });
+  }
+
+  private void sendBatch(Peer peer, ByteWriter request, Consumer<Optional<ByteReader>> callback) {
+    messenger.call(peer, Lane.INTERACTIVE, Service.OWNER_BATCH, request, TIMEOUT_NANOS, callback);
+  }
+
+  private void handleBatch(ByteReader request, Consumer<ByteWriter> reply) {
+    UUID targetId = request.readUuid();
+    if (targetId.equals(context.localPeer().processId())) {
+      serveBatch(request, reply);
+      return;
+    }
+    membership.getActiveMembers().stream()
+        .map(Member::peer)
+        .filter(peer -> peer.processId().equals(targetId))
+        .filter(peer -> messenger.sharesProtocol(peer, PeerProtocol.V5))
+        .findAny()
+        .ifPresent(
+            target ->
+                sendBatch(
+                    target,
+                    IndirectCaller.appendRemaining(request, new ByteWriter().writeUuid(targetId)),
+                    answers ->
+                        answers
+                            .map(reader -> IndirectCaller.appendRemaining(reader, new ByteWriter()))
+                            .ifPresent(reply)));
   }
 
   private void serveBatch(ByteReader request, Consumer<ByteWriter> reply) {
@@ -142,9 +172,9 @@ public final class OwnerProtocol {
         IntStream.range(0, questions.size()).boxed().toList(),
         (index, onReplied) -> {
           Question question = questions.get(index);
-          call(
-              new IndirectCaller.Path(Address.ofObject(peer, question.objectId()), intermediary),
-              Service.OWNER_SEARCH,
+          callShard(
+              Address.ofObject(peer, question.objectId()),
+              intermediary,
               question.write(new ByteWriter()).writeUuid(processId),
               reply -> {
                 reply.ifPresent(reader -> handler.handleAnswer(index, reader.readBoolean()));
@@ -154,16 +184,22 @@ public final class OwnerProtocol {
         onEnded);
   }
 
-  private void call(
-      IndirectCaller.Path path,
-      Service service,
+  private void callShard(
+      Address shard,
+      @Nullable Peer intermediary,
       ByteWriter request,
       Consumer<Optional<ByteReader>> callback) {
-    if (path.intermediary() == null) {
-      messenger.call(path.target(), Lane.INTERACTIVE, service, request, TIMEOUT_NANOS, callback);
+    Service service = Service.OWNER_SEARCH;
+    if (intermediary == null) {
+      messenger.call(shard, Lane.INTERACTIVE, service, request, TIMEOUT_NANOS, callback);
     } else {
       new IndirectCaller(messenger, context.scheduler())
-          .call(path, service, request, TIMEOUT_NANOS, callback);
+          .call(
+              new IndirectCaller.Path(shard, intermediary),
+              service,
+              request,
+              TIMEOUT_NANOS,
+              callback);
     }
   }
 }

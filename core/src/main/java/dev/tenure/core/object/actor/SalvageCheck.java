@@ -63,7 +63,8 @@ record SalvageCheck(ActorHandle actor, List<WriteRecord> records, Runnable onDon
   private void selectLostWrites() {
     actor
         .getOwned()
-        .getHistoryReader().selectLostWrites(records, result -> handleResult(result, this::startScan, onDone));
+        .getHistoryReader()
+        .selectLostWrites(records, result -> handleResult(result, this::startScan, onDone));
   }
 
   private void startScan(LostWrites lost) {

@@ -212,7 +212,8 @@ final class SessionOpener {
     }
     actor
         .getOwned()
-        .getHistoryReader().findSurvivingPosition(
+        .getHistoryReader()
+        .findSurvivingPosition(
             position,
             result -> {
               if (actor.isStopping()) {

@@ -86,7 +86,8 @@ record SocketDispatcher(Actor actor) implements SessionHandler, ChangeHistory {
   public void readRecords(long afterSequence, long maxBytes, Consumer<List<WriteRecord>> callback) {
     actor
         .getOwned()
-        .getHistoryReader().readRecords(
+        .getHistoryReader()
+        .readRecords(
             afterSequence,
             maxBytes,
             result ->

@@ -292,7 +292,10 @@ final class TurnSequencer implements ObjectTurn.Listener {
     runtime = null;
     turn = null;
     detachedTurnsLeft = FAST_TURNS_TO_RETURN;
-    actor.getOwned().getResidency().setState(new ObjectState(Objects.requireNonNull(turnStartSnapshot)));
+    actor
+        .getOwned()
+        .getResidency()
+        .setState(new ObjectState(Objects.requireNonNull(turnStartSnapshot)));
     turnStartSnapshot = null;
     phase = Phase.IDLE;
     resume();
@@ -486,7 +489,8 @@ final class TurnSequencer implements ObjectTurn.Listener {
                   }
                   scheduleLoadCheck(waitedNanos + LOAD_CHECK_NANOS);
                   if (owned.getLog().isBucketFailing()
-                      && (!owned.getResidency().hasImage() || waitedNanos >= MemoryAccount.WAIT_TIMEOUT_NANOS)) {
+                      && (!owned.getResidency().hasImage()
+                          || waitedNanos >= MemoryAccount.WAIT_TIMEOUT_NANOS)) {
                     refuseQueuedRequests();
                   }
                 });

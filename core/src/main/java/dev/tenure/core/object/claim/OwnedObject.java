@@ -1,24 +1,19 @@
 package dev.tenure.core.object.claim;
 
-import dev.tenure.core.object.residency.ObjectMemory;
-import dev.tenure.core.object.residency.StateResidency;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.model.PurgeRequest;
+import dev.tenure.core.object.residency.ObjectMemory;
+import dev.tenure.core.object.residency.StateResidency;
 import dev.tenure.core.storage.history.Claim;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.History;
-import dev.tenure.core.storage.history.HistoryPoint;
-import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.Lineage;
-import dev.tenure.core.storage.history.LostWrites;
-import dev.tenure.core.storage.history.RestoredState;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.HostError;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 

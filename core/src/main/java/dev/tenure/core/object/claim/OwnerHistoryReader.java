@@ -65,7 +65,8 @@ public record OwnerHistoryReader(
   }
 
   /** Finds the {@code salvaged} writes that the history lacks. */
-  public void selectLostWrites(List<WriteRecord> salvaged, Consumer<HistoryResult<LostWrites>> callback) {
+  public void selectLostWrites(
+      List<WriteRecord> salvaged, Consumer<HistoryResult<LostWrites>> callback) {
     read(
         (history, next) ->
             LostWrites.select(

@@ -168,7 +168,8 @@ public final class ObjectCommands<R extends ResidentObject> {
       }
       case ObjectCommand.Purge(HistoryPoint point) ->
           object
-              .getHistoryReader().findPurgeSequence(
+              .getHistoryReader()
+              .findPurgeSequence(
                   point,
                   withValue(
                       callback,

@@ -76,10 +76,12 @@ final class RestoreCommands<R extends ResidentObject> {
       Consumer<Result> callback) {
     Runnable read =
         () ->
-            object.getHistoryReader().readState(
-                point,
-                () -> router.isExpired(deadline.getAsLong()),
-                result -> checkState(object, point, result, deadline, callback));
+            object
+                .getHistoryReader()
+                .readState(
+                    point,
+                    () -> router.isExpired(deadline.getAsLong()),
+                    result -> checkState(object, point, result, deadline, callback));
     if (!object.getLog().isBucketFailing()) {
       read.run();
       return;

@@ -93,7 +93,9 @@ final class SalvageCommands<R extends ResidentObject> {
     Consumer<Result> onResult = callback.andThen(_ -> load.close());
     Consumer<HistoryResult<LostWrites>> onSelected =
         withValue(onResult, lost -> applyLostWrites(object, lost, command, deadline, onResult));
-    load.readWrites(withValue(onResult, writes -> object.getHistoryReader().selectLostWrites(writes, onSelected)));
+    load.readWrites(
+        withValue(
+            onResult, writes -> object.getHistoryReader().selectLostWrites(writes, onSelected)));
   }
 
   private void applyLostWrites(

@@ -26,17 +26,19 @@ public record ChangeScan(OwnedObject object, NewerChanges changes, BooleanSuppli
       callback.accept(new HistoryResult.Success<>(true));
       return;
     }
-    object.getHistoryReader().readRecords(
-        afterSequence,
-        PAGE_BYTES,
-        HistoryResult.chain(
-            callback,
-            page -> {
-              page.forEach(changes::addRecord);
-              if (page.isEmpty()) {
-                changes.skipHistory(Long.MAX_VALUE);
-              }
-              scanHistory(callback);
-            }));
+    object
+        .getHistoryReader()
+        .readRecords(
+            afterSequence,
+            PAGE_BYTES,
+            HistoryResult.chain(
+                callback,
+                page -> {
+                  page.forEach(changes::addRecord);
+                  if (page.isEmpty()) {
+                    changes.skipHistory(Long.MAX_VALUE);
+                  }
+                  scanHistory(callback);
+                }));
   }
 }

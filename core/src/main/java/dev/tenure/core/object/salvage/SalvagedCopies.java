@@ -91,24 +91,27 @@ public final class SalvagedCopies {
   }
 
   private void readSurvivingPieces(Position position) {
-    object.getHistoryReader().readState(
-        new HistoryPoint.AtPosition(position),
-        result -> {
-          pieceOperations.clear();
-          missingPiecesError = null;
-          switch (result) {
-            case Success<RestoredState>(RestoredState restored) -> addPieces(restored);
-            case Failure<RestoredState> failure
-                when failure.cause() == Cause.EXPIRED || failure.cause() == Cause.NOT_IN_HISTORY ->
-                missingPiecesError = failure.toError();
-            case Failure<RestoredState> failure -> {
-              callback.accept(failure.retype());
-              return;
-            }
-          }
-          lastPiecePosition = position;
-          mergeRemaining();
-        });
+    object
+        .getHistoryReader()
+        .readState(
+            new HistoryPoint.AtPosition(position),
+            result -> {
+              pieceOperations.clear();
+              missingPiecesError = null;
+              switch (result) {
+                case Success<RestoredState>(RestoredState restored) -> addPieces(restored);
+                case Failure<RestoredState> failure
+                    when failure.cause() == Cause.EXPIRED
+                        || failure.cause() == Cause.NOT_IN_HISTORY ->
+                    missingPiecesError = failure.toError();
+                case Failure<RestoredState> failure -> {
+                  callback.accept(failure.retype());
+                  return;
+                }
+              }
+              lastPiecePosition = position;
+              mergeRemaining();
+            });
   }
 
   private void addPieces(RestoredState restored) {

@@ -168,7 +168,8 @@ record OwnHistory(ObjectRuntime runtime, VisibleRecords visibleRecords) implemen
         (actor, callback) ->
             actor
                 .getOwned()
-                .getHistoryReader().readState(
+                .getHistoryReader()
+                .readState(
                     point,
                     HistoryResult.chain(
                         callback,

@@ -120,7 +120,8 @@ final class VisibleRecords {
         };
     actor
         .getOwned()
-        .getHistoryReader().readRecords(afterSequence, maxBytes, HistoryResult.chain(callback, handlePage));
+        .getHistoryReader()
+        .readRecords(afterSequence, maxBytes, HistoryResult.chain(callback, handlePage));
   }
 
   /**
@@ -156,7 +157,8 @@ final class VisibleRecords {
         };
     actor
         .getOwned()
-        .getHistoryReader().readState(
+        .getHistoryReader()
+        .readState(
             new HistoryPoint.AtSequence(afterSequence), HistoryResult.chain(callback, addKeys));
   }
 
@@ -210,7 +212,8 @@ final class VisibleRecords {
         };
     actor
         .getOwned()
-        .getHistoryReader().readRecords(afterSequence, SCAN_BYTES, HistoryResult.chain(onFailure, handlePage));
+        .getHistoryReader()
+        .readRecords(afterSequence, SCAN_BYTES, HistoryResult.chain(onFailure, handlePage));
   }
 
   private static boolean endsOpenCopy(Role role) {
