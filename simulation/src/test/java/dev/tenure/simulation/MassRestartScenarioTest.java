@@ -8,6 +8,7 @@ import dev.tenure.simulation.workload.Ledger;
 import dev.tenure.simulation.workload.SocketClient;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -50,11 +51,9 @@ class MassRestartScenarioTest {
 
   @Test
   void startsFewRecoveriesOfALogThatWaitsForItsDisks() {
-    var cluster = SimulatedCluster.startNodes(24, 1);
     ObjectId objectId = Ledger.getObjectId(0);
-    SimulatedNode owner = cluster.activateObject(objectId);
-    var stopped = new ArrayList<>(cluster.getFollowers(owner));
-    stopped.add(owner);
+    SimulatedCluster cluster = startFleetWithIndependentFollowers(objectId);
+    List<SimulatedNode> stopped = listEnsemble(cluster, cluster.activateObject(objectId));
     for (SimulatedNode node : cluster.getNodes()) {
       cluster.connectSocket(objectId).getClient().setNodeFilter(node::equals);
     }
@@ -64,7 +63,28 @@ class MassRestartScenarioTest {
     cluster.waitUntil("the leases are revoked", () -> cluster.getEventCount("lease_revoked") == 3);
     cluster.runFor(Duration.ofSeconds(8));
 
+    assertThat(cluster.getEventCount("log_closed")).isEqualTo(2);
     assertThat(cluster.getEventCount("recovery_started")).isBetween(3L, 16L);
+  }
+
+  /** Returns a fleet in which only one log loses its quorum with the owner's whole ensemble. */
+  private static SimulatedCluster startFleetWithIndependentFollowers(ObjectId objectId) {
+    for (int seed = 1; seed <= 100; seed++) {
+      var cluster = SimulatedCluster.startNodes(24, seed);
+      SimulatedNode owner = cluster.activateObject(objectId);
+      List<SimulatedNode> ensemble = listEnsemble(cluster, owner);
+      if (cluster.getFollowers(owner).stream()
+          .allMatch(follower -> Collections.disjoint(cluster.getFollowers(follower), ensemble))) {
+        return cluster;
+      }
+    }
+    throw new AssertionError("in 100 seeds, the owner's followers always share their disks");
+  }
+
+  private static List<SimulatedNode> listEnsemble(SimulatedCluster cluster, SimulatedNode owner) {
+    var ensemble = new ArrayList<>(cluster.getFollowers(owner));
+    ensemble.add(owner);
+    return ensemble;
   }
 
   private static void waitUntilAttached(SimulatedCluster cluster, List<SocketClient> sockets) {
