@@ -474,7 +474,8 @@ final class ShardWorker implements WorkerSupervisor.Worker {
             message,
             instance -> {
               instance.handleCommits(commits);
-              if (message.path("hasLongTasks").booleanValue(false)) {
+              // A spare worker may get no more than its assured memory.
+ if (message.path("hasLongTasks").booleanValue(false) && instance.byteCount <= config.assuredMemoryBytes() / STATE_MEMORY_DIVISOR) {
                 observer.isolateObject(instance.objectId, "its handlers are long");
               }
             });
