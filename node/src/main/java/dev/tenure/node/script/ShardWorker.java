@@ -475,7 +475,8 @@ final class ShardWorker implements WorkerSupervisor.Worker {
             instance -> {
               instance.handleCommits(commits);
               // A spare worker may get no more than its assured memory.
- if (message.path("hasLongTasks").booleanValue(false) && instance.byteCount <= config.assuredMemoryBytes() / STATE_MEMORY_DIVISOR) {
+              if (message.path("hasLongTasks").booleanValue(false)
+                  && instance.byteCount <= config.assuredMemoryBytes() / STATE_MEMORY_DIVISOR) {
                 observer.isolateObject(instance.objectId, "its handlers are long");
               }
             });
