@@ -98,6 +98,25 @@ describe.each([
     response.destroy();
   });
 
+  test.each([
+    ['entry-socket', 'caller', '4000 by the caller'],
+    ['entry-socket', 'close', '4001 by the object'],
+    ['object-socket', 'caller', '4000 by the caller'],
+    ['object-socket', 'close', '4001 by the object'],
+  ])('%s: a WebSocket to an object works until its %s', async (route, ending, close) => {
+    const name = randomUUID();
+    const events: unknown = await (await fetch(`${getOrigin()}/${route}/${name}/${ending}`)).json();
+    expect(events).toEqual([
+      'welcome',
+      '1 of 1 socket',
+      '2 of 1 socket',
+      'é',
+      '300000 bytes',
+      close,
+    ]);
+    await expect.poll(() => readCount(getOrigin(), name, `close ${close}`)).toBe(1);
+  });
+
   test('a FixedLengthStream gives the Content-Length', async () => {
     const url = `${getOrigin()}/wrapped/${randomUUID()}/fixed?length=${MIB}&count=${MIB}`;
     const response = await openResponse(url);
@@ -237,6 +256,23 @@ describe('on Tenure', () => {
       expect(response.statusCode).toBe(413);
       expect(await text(response)).toContain('--worker-memory');
     }
+  });
+
+  test.each(['entry-socket', 'object-socket'])('%s: a reset closes with 1006', async (route) => {
+    const response = await fetch(`${cluster.urls[0]}/${route}/${randomUUID()}/reset`);
+    expect(((await response.json()) as string[]).at(-1)).toBe('1006 ');
+  });
+
+  test('a chunk waits for the transaction that has written it', async () => {
+    const { url } = await createRemoteObject();
+    const recorder = await subscribe(url);
+    const startMillis = performance.now();
+    const transaction = fetch(`${url}/transact`);
+    await once(recorder.body, 'data');
+    expect(performance.now() - startMillis).toBeGreaterThan(1000);
+    await transaction;
+    await expect.poll(() => recorder.text).toBe('data: 0\n\nxx');
+    recorder.body.destroy();
   });
 
   test('an event waits until its write is durable', async () => {

@@ -15,6 +15,7 @@ import type {
   Principal,
 } from './protocol.js';
 import { DurableObjectId } from './stubs/object-id.js';
+import { entryScopes, type EntryScope } from './stubs/object-socket.js';
 import { reportUncaught } from './uncaught.js';
 import { Response, type Request } from './web/http.js';
 import { decodeRequest, encodeResponse, findRequestProblem } from './web/messages.js';
@@ -53,7 +54,15 @@ export function createEntryHandler(defaultExport: unknown): EntryHandler | undef
     EntryHandler | undefined;
 }
 
-export async function serveEntry(
+export function serveEntry(
+  defaultExport: unknown,
+  request: BufferedRequest,
+): Promise<BufferedResponse> {
+  const scope: EntryScope = {};
+  return (scope.response = entryScopes.run(scope, runEntry, defaultExport, request));
+}
+
+async function runEntry(
   defaultExport: unknown,
   request: BufferedRequest,
 ): Promise<BufferedResponse> {

@@ -22,6 +22,8 @@ export interface GateOwner {
   finishTask(taskMillis: number): void;
   /** Prevents hibernation until the result is called. `cancel` runs if the instance ends first. */
   retain(cancel?: () => void): () => void;
+  /** Whether an open transaction has writes, which the output gate does not wait for. */
+  readonly hasOpenWrites: boolean;
   /** Resolves, outside the gate, once every write so far is durable. */
   waitForOutputGate(): Promise<void>;
   abort(error: unknown): void;

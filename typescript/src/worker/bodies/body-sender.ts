@@ -1,7 +1,7 @@
 import { setImmediate } from 'node:timers/promises';
 import { describeError } from '../conversions.js';
 import { logError } from '../error-log.js';
-import { getCurrentSection, runOutsideObject, type GateOwner } from '../input-gate.js';
+import { getCurrentContext, runOutsideObject } from '../input-gate.js';
 import { MAX_ERROR_LENGTH } from '../limits.js';
 import type { StreamMessage, StreamReference } from '../protocol.js';
 import { viewChunk } from './byte-streams.js';
@@ -37,7 +37,7 @@ function joinSmallChunks(chunks: Uint8Array[], byteCount: number): Uint8Array[] 
 class BodySender implements StreamEnd {
   readonly id = createStreamId();
   readonly #reader: ReadableStreamDefaultReader<unknown>;
-  readonly #owner: GateOwner | undefined = getCurrentSection()?.gate.owner;
+  readonly #context = getCurrentContext();
   #release: (() => void) | undefined;
   /** Read since the last wait for the output gate began. */
   #ungated: { chunks: Uint8Array[]; byteCount: number; outcome?: Outcome } | undefined;
@@ -53,7 +53,7 @@ class BodySender implements StreamEnd {
   constructor(stream: ReadableStream<unknown>) {
     this.#reader = stream.getReader();
     addStreamEnd(this.id, this);
-    this.#release = this.#owner?.retain(() => {
+    this.#release = this.#context?.section.gate.owner.retain(() => {
       const reason = 'the object that was sending it has ended';
       this.#sendOutcome({ kind: 'failure', reason });
       this.#cancelSource(reason);
@@ -125,9 +125,18 @@ class BodySender implements StreamEnd {
     this.#isPassingGate = false;
   }
 
-  /** The refusal of an unrelated handler rejects the waits that began while it ran. */
   async #waitForOutputGate(): Promise<void> {
-    await this.#owner?.waitForOutputGate().catch(() => this.#waitForOutputGate());
+    const context = this.#context;
+    if (context === undefined) {
+      return;
+    }
+    const { gate } = context.section;
+    // A transaction that awaits its own `write()` has let this sender read the chunk.
+    if (gate.owner.hasOpenWrites && gate.isInForeignTransaction(context)) {
+      await new Promise<void>((resolve) => gate.enqueueTask(resolve, context));
+    }
+    // The refusal of an unrelated handler rejects the waits that began while it ran.
+    await gate.owner.waitForOutputGate().catch(() => this.#waitForOutputGate());
   }
 
   #sendDurableChunks(): void {

@@ -16,6 +16,7 @@ export class BodyError extends Error {
 }
 
 const endsById = new Map<number, StreamEnd>();
+const endListenersById = new Map<number, (() => void)[]>();
 let channel: Channel | undefined;
 let lastId = -1;
 
@@ -33,6 +34,17 @@ export function addStreamEnd(id: number, end: StreamEnd): void {
 
 export function removeStreamEnd(id: number): void {
   endsById.delete(id);
+  endListenersById.get(id)?.forEach((listener) => listener());
+  endListenersById.delete(id);
+}
+
+/** Resolves when this worker no longer sends or reads the body. */
+export async function waitForStreamEnd({ id }: StreamReference): Promise<void> {
+  if (endsById.has(id)) {
+    await new Promise<void>((resolve) =>
+      endListenersById.set(id, [...(endListenersById.get(id) ?? []), resolve]),
+    );
+  }
 }
 
 export function sendStreamMessage(message: StreamMessage): void {

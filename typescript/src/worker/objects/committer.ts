@@ -103,6 +103,10 @@ export class Committer implements GateOwner, Suspect {
     return this.#closeReason !== undefined;
   }
 
+  get hasOpenWrites(): boolean {
+    return this.store.hasSavepoint && this.store.hasChanges;
+  }
+
   startTask(origin: Origin): void {
     if (this.#isCommitScheduled) {
       this.#commit();

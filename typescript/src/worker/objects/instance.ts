@@ -1,3 +1,4 @@
+import { TOKEN_HEADER, TUNNEL_METHOD, type CloseFrame } from '../bodies/socket-tunnel.js';
 import type { Channel, FrameBlob } from '../channel.js';
 import { describeError } from '../conversions.js';
 import { setObjectPath } from '../console.js';
@@ -30,7 +31,7 @@ import { clearTimer, setTimeout } from '../web/timers.js';
 import { Committer } from './committer.js';
 import { Connection, copyPayload } from './connections.js';
 import { DurableObjectState, type InstanceParts } from './object-state.js';
-import { PlainSockets, type CloseFrame } from './plain-sockets.js';
+import { PlainSockets } from './plain-sockets.js';
 
 export type ObjectClass = new (state: DurableObjectState, env: unknown) => object;
 type Handler = (...parameters: unknown[]) => unknown;
@@ -172,8 +173,7 @@ export class Instance implements InstanceParts {
       case 'message': {
         const data =
           typeof event.data === 'string' ? event.data : blob.copyBytes(event.data).buffer;
-        const pair = typeof data === 'string' ? this.#state.getWebSocketAutoResponse() : null;
-        const autoResponse = pair?.request === data ? pair.response : undefined;
+        const autoResponse = this.#findAutoResponse(data);
         const timeMillis = this.plainSockets.handleMessage(event.socket, data, autoResponse);
         this.committer.setAutoResponseTime(timeMillis);
         return;
@@ -188,8 +188,25 @@ export class Instance implements InstanceParts {
     }
   }
 
+  #findAutoResponse(data: ArrayBuffer | string): string | undefined {
+    const pair = typeof data === 'string' ? this.#state.getWebSocketAutoResponse() : null;
+    return pair?.request === data ? pair.response : undefined;
+  }
+
+  #serveTunnel({ headers, stream: input }: BufferedRequest): BufferedResponse {
+    const token = headers.find(([name]) => name === TOKEN_HEADER)?.[1] ?? '';
+    const stream =
+      input && this.plainSockets.attachTunnel(token, input, (data) => this.#findAutoResponse(data));
+    if (stream === undefined) {
+      throw new RefusedError('unavailable', 'the accepted WebSocket has expired');
+    }
+    return { status: 200, headers: [], body: new Uint8Array(), stream };
+  }
+
   async #serveRequest(request: BufferedRequest): Promise<BufferedResponse> {
-    if (request.isRpc) {
+    if (request.isRpc && request.url === TUNNEL_METHOD) {
+      return this.#serveTunnel(request);
+    } else if (request.isRpc) {
       return request.url === MERGE_METHOD
         ? serveMergeStep(this.store, request)
         : serveRpc(this.#object, request, (error) => this.#handleUncaught(error));

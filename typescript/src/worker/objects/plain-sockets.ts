@@ -1,11 +1,16 @@
 import { randomUUID } from 'node:crypto';
+import {
+  ABNORMAL_CLOSE,
+  SocketTunnel,
+  undoRegistries,
+  type CloseFrame,
+} from '../bodies/socket-tunnel.js';
 import { convertToString } from '../conversions.js';
 import { MAX_TAG_COUNT, normalizeKey } from '../limits.js';
-import type { Operation, WireSocket } from '../protocol.js';
+import type { Operation, StreamReference, WireSocket } from '../protocol.js';
 import type { ObjectStore } from '../storage/object-store.js';
 import { clearTimer, setTimeout } from '../web/timers.js';
 import {
-  CloseEvent,
   listenerRegistries,
   SocketState,
   type SocketOutput,
@@ -15,16 +20,9 @@ import type { Committer } from './committer.js';
 import { FanOut } from './fan-out.js';
 
 const ATTACH_TIMEOUT_MILLIS = 30_000;
-const ABNORMAL_CLOSURE = 1006;
 
 /** Calls a method of the application's object, if it has it, and logs its exception. */
 type HandlerNotifier = (name: string, ...parameters: unknown[]) => Promise<void> | undefined;
-
-export interface CloseFrame {
-  readonly code: number;
-  readonly reason: string;
-  readonly wasClean: boolean;
-}
 
 export interface ConnectionOwner {
   emitOperation(operation: Operation): void;
@@ -64,6 +62,7 @@ export class PlainSockets {
     this.#notifyHandler = notifyHandler;
     this.#store = committer.store;
     this.#fanOut = new FanOut(committer.store);
+    undoRegistries.set(committer, committer.store);
     listenerRegistries.set(committer, (state) =>
       this.#awaitClient(this.#addEntry({ state, tags: undefined, release: committer.retain() })),
     );
@@ -117,6 +116,34 @@ export class PlainSockets {
     return true;
   }
 
+  /**
+   * Connects the socket of `token` to the code that has called `fetch`, whose frames are `input`.
+   * Returns the socket's frames, or undefined if `token` is unknown or has expired.
+   */
+  attachTunnel(
+    token: string,
+    input: StreamReference,
+    findAutoResponse: (data: ArrayBuffer | string) => string | undefined,
+  ): StreamReference | undefined {
+    const entry = this.#entriesByToken.get(token);
+    if (entry === undefined) {
+      return undefined;
+    }
+    this.#stopAwaitingClient(entry);
+    const { state } = entry;
+    const tunnel = new SocketTunnel();
+    state.queue.splice(0).forEach((output) => tunnel.sendOutput(output));
+    state.emit = (output) => {
+      tunnel.sendOutput(output);
+      this.#rememberState(state, output);
+    };
+    void tunnel.receiveFrames(input, {
+      handleMessage: (data) => this.#deliverMessage(entry, data, findAutoResponse(data)),
+      handleClose: (frame) => this.#closeEntry(entry, frame),
+    });
+    return tunnel.reference;
+  }
+
   hasSocket(id: number): boolean {
     return this.#entriesById.has(id);
   }
@@ -155,17 +182,18 @@ export class PlainSockets {
     autoResponse: string | undefined,
   ): number | undefined {
     const entry = this.#entriesById.get(id);
-    if (entry === undefined) {
-      return undefined;
-    }
-    const { webSocket } = entry.state;
+    return entry && this.#deliverMessage(entry, data, autoResponse);
+  }
+
+  #deliverMessage(
+    entry: Entry,
+    data: ArrayBuffer | string,
+    autoResponse: string | undefined,
+  ): number | undefined {
     if (entry.tags === undefined) {
-      const isBlob = typeof data !== 'string' && webSocket.binaryType === 'blob';
-      const event = new MessageEvent('message', { data: isBlob ? new Blob([data]) : data });
-      webSocket.dispatchEvent(event);
-      webSocket.onmessage?.(event);
+      entry.state.dispatchMessage(data);
     } else if (autoResponse === undefined) {
-      void this.#notifyHandler('webSocketMessage', webSocket, data);
+      void this.#notifyHandler('webSocketMessage', entry.state.webSocket, data);
     } else {
       entry.state.sendMessage(autoResponse);
       return (entry.autoResponseMillis = Date.now());
@@ -226,7 +254,7 @@ export class PlainSockets {
     };
     const timer = setTimeout(() => {
       this.#stopAwaitingClient(entry);
-      this.#closeEntry(entry, { code: ABNORMAL_CLOSURE, reason: '', wasClean: false });
+      this.#closeEntry(entry, ABNORMAL_CLOSE);
     }, ATTACH_TIMEOUT_MILLIS);
     entry.pendingClient = { token: randomUUID(), timer };
     this.#entriesByToken.set(entry.pendingClient.token, entry);
@@ -249,9 +277,7 @@ export class PlainSockets {
     }
     const { code, reason, wasClean } = { ...frame, ...state.ownCloseFrame };
     if (tags === undefined) {
-      const event = new CloseEvent('close', { code, reason, wasClean });
-      state.webSocket.dispatchEvent(event);
-      state.webSocket.onclose?.(event);
+      state.dispatchClose({ code, reason, wasClean });
     } else {
       // As on Cloudflare, the socket is listed until its handler has finished.
       const handling = this.#notifyHandler(

@@ -13,6 +13,7 @@ import { decodeResponse, encodeRequest } from '../web/messages.js';
 import { followRedirects } from '../web/redirects.js';
 import { CallSequence } from './call-order.js';
 import { DurableObjectId } from './object-id.js';
+import { connectSocket } from './object-socket.js';
 import { decodeRpcResponse, encodeRpcRequest } from './rpc.js';
 
 export type Invoker = (
@@ -72,14 +73,20 @@ class Caller {
     const request = new Request(input, init);
     const signal = findSignal(request);
     const first = encodeRequest(request);
-    const decoded = decodeResponse(await this.#sendRequest(first, signal));
+    const decoded = this.#decodeResponse(await this.#sendRequest(first, signal));
     const response = decoded instanceof Promise ? await decoded : decoded;
     if (request.redirect === 'manual' || response.status < FIRST_REDIRECT_STATUS) {
       setResponseUrl(response, request.url, false);
       return response;
     }
     return followRedirects(request.redirect, await first, response, (next) =>
-      this.#sendRequest(next, signal).then(decodeResponse),
+      this.#sendRequest(next, signal).then((answer) => this.#decodeResponse(answer)),
+    );
+  }
+
+  #decodeResponse(response: BufferedResponse): Response | Promise<Response> {
+    return decodeResponse(response, (state, token) =>
+      connectSocket(state, token, (request) => this.#sendRequest(request)),
     );
   }
 

@@ -55,9 +55,17 @@ export function decodeRequest(request: BufferedRequest): Request {
   });
 }
 
-export function decodeResponse(response: BufferedResponse): Response | Promise<Response> {
+/** `connect` runs if the program accepts the response's WebSocket itself. */
+export function decodeResponse(
+  response: BufferedResponse,
+  connect: (state: SocketState, token: string) => void,
+): Response | Promise<Response> {
   const { status, headers, body, stream, socket } = response;
-  const webSocket = socket && Object.assign(new SocketState(), { upgrade: socket }).webSocket;
+  const state = socket && Object.assign(new SocketState(), { upgrade: socket });
+  if (state && 'token' in socket) {
+    state.connect = () => connect(state, socket.token);
+  }
+  const webSocket = state?.webSocket;
   const create = (content: Content | undefined) =>
     new Response(MessageParts.fromEncoded(headers, content), { status, webSocket });
   const codec = findCodec(headers);

@@ -4,6 +4,7 @@ import { getCurrentSection, type GateOwner } from '../input-gate.js';
 import { checkSize, MAX_ATTACHMENT_BYTES } from '../limits.js';
 import type { ClosedUpgrade, UpgradeTicket } from '../protocol.js';
 import { decodeValue, encodeValue } from '../storage/value-codec.js';
+import { reportUncaught } from '../uncaught.js';
 
 const READY_STATES = { CONNECTING: 0, OPEN: 1, CLOSING: 2, CLOSED: 3 } as const;
 const NORMAL_CLOSURE = 1000;
@@ -38,6 +39,15 @@ export function decodeAttachment(bytes: Uint8Array): unknown {
   return bytes.length > 0 ? decodeValue(bytes) : null;
 }
 
+/** As with `dispatchEvent`, the listener's exception does not reach the caller. */
+function callListener(listener: () => void): void {
+  try {
+    listener();
+  } catch (error) {
+    reportUncaught('Uncaught', error, getCurrentSection()?.gate.owner);
+  }
+}
+
 /** What the runtime knows about a socket, kept apart because libraries add properties to sockets. */
 export class SocketState {
   /** While a client is attached, it takes the messages in place of `emit`. These fields are its own. */
@@ -47,6 +57,8 @@ export class SocketState {
   peer: SocketState | undefined;
   /** For the socket in a stub's response: how the node finds its other end. */
   upgrade: UpgradeTicket | ClosedUpgrade | undefined;
+  /** For that socket too: connects it to its other end, instead of a client. */
+  connect: (() => void) | undefined;
   isAccepted = false;
   hasSentClose = false;
   /** The frame with which the application has started the close, and which a client echoes. */
@@ -64,6 +76,20 @@ export class SocketState {
     } else {
       this.fanOut.sendMessage(this, data);
     }
+  }
+
+  dispatchMessage(data: ArrayBuffer | string): void {
+    const { webSocket } = this;
+    const isBlob = typeof data !== 'string' && webSocket.binaryType === 'blob';
+    const event = new MessageEvent('message', { data: isBlob ? new Blob([data]) : data });
+    webSocket.dispatchEvent(event);
+    callListener(() => webSocket.onmessage?.(event));
+  }
+
+  dispatchClose(frame: { code: number; reason: string; wasClean: boolean }): void {
+    const event = new CloseEvent('close', frame);
+    this.webSocket.dispatchEvent(event);
+    callListener(() => this.webSocket.onclose?.(event));
   }
 
   accept(): void {
@@ -128,7 +154,11 @@ export class WebSocket extends EventTarget {
   }
 
   accept(): void {
-    if (!this.#state.isAccepted) {
+    const { connect } = this.#state;
+    if (connect !== undefined) {
+      Object.assign(this.#state, { isAccepted: true, upgrade: undefined, connect: undefined });
+      connect();
+    } else if (!this.#state.isAccepted) {
       this.#state.accept();
       const owner = getCurrentSection()?.gate.owner;
       (owner && listenerRegistries.get(owner))?.(this.#state);

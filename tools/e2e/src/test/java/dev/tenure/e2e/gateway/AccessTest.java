@@ -108,7 +108,7 @@ final class AccessTest {
                 + TARGET
                 + " HTTP/1.1\r\nOrigin: "
                 + origin
-                + "\r\nContent-Length: 5000000\r\n\r\n");
+                + "\r\nIdempotency-Key: key\r\nContent-Length: 5000000\r\n\r\n");
         RawConnection.Reply reply = connection.readReply();
 
         assertThat(reply.status()).isEqualTo(413);
