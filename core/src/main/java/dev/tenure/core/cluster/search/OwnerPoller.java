@@ -8,6 +8,7 @@ import dev.tenure.core.model.Peer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -76,7 +77,8 @@ public final class OwnerPoller {
     Set<Member> active = Set.copyOf(members);
     for (Member former : List.copyOf(questionsByMember.keySet())) {
       if (!active.contains(former)) {
-        questionsByMember.remove(former).answerAll(PendingQuery.Answer.NOT_OWNER);
+        Objects.requireNonNull(questionsByMember.remove(former))
+            .answerAll(PendingQuery.Answer.NOT_OWNER);
       }
     }
     for (Member member : members) {
