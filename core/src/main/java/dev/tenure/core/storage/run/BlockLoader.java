@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a slot has a block only if its stored bytes had the checksum of their reference.
  */
 final class BlockLoader {
-  /** A second read tells damage in the bucket from damage on the way. */
-  private static final int MAX_INVALID_FETCH_COUNT = 2;
-
   /** The block that a cursor uses at one level of its run, or the progress of its load. */
   static final class Slot {
     private int partIndex;
@@ -28,7 +25,8 @@ final class BlockLoader {
     private long blockBytes;
     private long localBytes;
     private boolean skipsLocalCopy;
-    private int invalidFetchCount;
+    private boolean hasInvalidFetch;
+    private boolean hasFailedFetch;
 
     Block getBlock() {
       return Objects.requireNonNull(block);
@@ -111,7 +109,8 @@ final class BlockLoader {
     slot.block = null;
     slot.decoder = null;
     slot.skipsLocalCopy = false;
-    slot.invalidFetchCount = 0;
+    slot.hasInvalidFetch = false;
+    slot.hasFailedFetch = false;
   }
 
   void closeFetches() {
@@ -131,7 +130,7 @@ final class BlockLoader {
       return decodeLocalCopy(slot, extent, exactRange);
     }
     closeFetches();
-    Range wideRange = slot.invalidFetchCount == 0 ? window.get() : null;
+    Range wideRange = slot.hasInvalidFetch ? null : window.get();
     if (wideRange != null) {
       startReadAhead(slot.partIndex, wideRange);
     }
@@ -167,7 +166,7 @@ final class BlockLoader {
     }
     BlockSource.FetchResult result = fetch.getResult();
     if (!(result instanceof Fetched(byte[] bytes))) {
-      return result == null ? Step.MISS : session.fail((RunFailure) result);
+      return result == null ? Step.MISS : handleFailedFetch(slot, (RunFailure) result);
     }
     int start = Math.min(bytes.length, extent.offset() - fetch.range.offset());
     int length = Math.min(bytes.length - start, extent.storedBytes());
@@ -175,13 +174,26 @@ final class BlockLoader {
       slot.decoder = new BlockDecoder(extent, new Slice(bytes, start, length));
     } catch (MalformedDataException e) {
       session.source.discardLocal(fetch.range);
-      if (++slot.invalidFetchCount >= MAX_INVALID_FETCH_COUNT) {
+      closeFetches();
+      // A second read tells damage in the bucket from damage on the way.
+      if (slot.hasInvalidFetch) {
         return reportDamage(slot, extent, e);
       }
+      slot.hasInvalidFetch = true;
       slot.skipsLocalCopy = true;
-      closeFetches();
     }
     return Step.DONE;
+  }
+
+  /** The first failure may be that of a read-ahead, in an outage that has ended since. */
+  private Step handleFailedFetch(Slot slot, RunFailure failure) {
+    closeFetches();
+    if (failure instanceof RunFailure.Unavailable && !slot.hasFailedFetch) {
+      slot.hasFailedFetch = true;
+      return Step.DONE;
+    }
+    clearSlot(slot);
+    return session.fail(failure);
   }
 
   private Step decodeFrame(Slot slot, Extent extent, BlockDecoder decoder, boolean fillsCache) {
@@ -189,9 +201,7 @@ final class BlockLoader {
     try {
       block = decoder.decodeFrame(session);
     } catch (MalformedDataException e) {
-      Step step = reportDamage(slot, extent, e);
-      clearSlot(slot);
-      return step;
+      return reportDamage(slot, extent, e);
     }
     if (block != null) {
       slot.block = block;
@@ -206,6 +216,7 @@ final class BlockLoader {
   }
 
   private Step reportDamage(Slot slot, Extent extent, MalformedDataException cause) {
+    clearSlot(slot);
     return session.fail(
         new RunFailure.Damaged(
             "cannot read the block at offset %d of %s: %s"

@@ -24,6 +24,9 @@ public final class MergingScanner implements AutoCloseable {
   private final boolean[] isConsumed;
 
   private @Nullable RunEntry entry;
+  private byte[] firstSkippedKey = {};
+  private byte[] lastSkippedKey = {};
+  private int skippedCount;
 
   /**
    * Starts at the beginning of {@code range}.
@@ -59,6 +62,7 @@ public final class MergingScanner implements AutoCloseable {
 
   /** Continues at {@code key}, which is within the range. A change of a layer requires it. */
   public void seek(byte[] key, boolean isInclusive) {
+    skippedCount = 0;
     Arrays.fill(isConsumed, false);
     for (LayerCursor cursor : cursors) {
       cursor.seek(key, isInclusive);
@@ -67,6 +71,7 @@ public final class MergingScanner implements AutoCloseable {
 
   /** After DONE, {@link #getEntry} is the next entry, or null at the end. */
   public Step advance() {
+    skippedCount = entry == null ? skippedCount : 0;
     entry = null;
     while (true) {
       folder.clear();
@@ -85,7 +90,22 @@ public final class MergingScanner implements AutoCloseable {
       if (entry != null) {
         return Step.DONE;
       }
+      firstSkippedKey = skippedCount++ == 0 ? key : firstSkippedKey;
+      lastSkippedKey = key;
     }
+  }
+
+  /**
+   * Returns a range without a live key that the scan has passed since its previous entry, if that
+   * took at least {@code minKeyCount} deleted keys; otherwise null.
+   */
+  public @Nullable ScanRange findSkippedRange(int minKeyCount) {
+    if (skippedCount < minKeyCount) {
+      return null;
+    }
+    byte[] lowestKey = range.isDescending() ? lastSkippedKey : firstSkippedKey;
+    byte[] highestKey = range.isDescending() ? firstSkippedKey : lastSkippedKey;
+    return new ScanRange(lowestKey, Arrays.copyOf(highestKey, highestKey.length + 1), false);
   }
 
   /** The entry's memory is reserved until the next {@link #advance}. */

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: the state's.
  */
 public final class LayeredScanner implements AutoCloseable {
+  private static final int MIN_JOINED_DELETION_COUNT = 16;
+
   private final LayeredState state;
   private final RunSession session;
   private final ScanRange range;
@@ -47,6 +49,10 @@ public final class LayeredScanner implements AutoCloseable {
     Step step = scanner.advance();
     RunEntry entry = scanner.getEntry();
     lastKey = entry == null ? lastKey : entry.key();
+    ScanRange skipped = scanner.findSkippedRange(MIN_JOINED_DELETION_COUNT);
+    if (skipped != null) {
+      state.joinDeletions(skipped);
+    }
     return step;
   }
 

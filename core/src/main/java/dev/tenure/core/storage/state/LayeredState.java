@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: one at a time. Any may read the older layers, and a {@link #fork} that nobody changes.
  */
 public final class LayeredState {
+  private final boolean isFork;
   private Memtable memtable;
   private List<Layer> olderLayers;
   private List<Layer> layers = List.of();
@@ -29,10 +30,11 @@ public final class LayeredState {
 
   /** {@code olderLayers} starts with the newest. */
   public LayeredState(List<? extends Layer> olderLayers) {
-    this(new Memtable(!olderLayers.isEmpty()), List.copyOf(olderLayers));
+    this(new Memtable(!olderLayers.isEmpty()), List.copyOf(olderLayers), false);
   }
 
-  private LayeredState(Memtable memtable, List<Layer> olderLayers) {
+  private LayeredState(Memtable memtable, List<Layer> olderLayers, boolean isFork) {
+    this.isFork = isFork;
     this.memtable = memtable;
     this.olderLayers = olderLayers;
     updateLayers();
@@ -41,7 +43,7 @@ public final class LayeredState {
   /** Returns an independent state with the same entries, in constant time. It shares the runs. */
   public LayeredState fork() {
     checkNoTransaction();
-    return new LayeredState(memtable.fork(), olderLayers);
+    return new LayeredState(memtable.fork(), olderLayers, true);
   }
 
   /**
@@ -151,6 +153,18 @@ public final class LayeredState {
   Memtable forkMemtable() {
     checkNoTransaction();
     return memtable.fork();
+  }
+
+  /**
+   * Hides the deletions in a range without a live key behind one, which changes no entry. Otherwise
+   * each scan for the first item of a queue would pass all items that it ever had. A fork stays as
+   * it is, because several threads may scan it.
+   */
+  void joinDeletions(ScanRange emptyRange) {
+    if (!isFork) {
+      modificationCount++;
+      memtable.deleteRange(emptyRange.startKey(), emptyRange.endKey());
+    }
   }
 
   long getModificationCount() {

@@ -29,6 +29,7 @@ public final class FakeBlobs implements BlockSource {
   public double localRate;
 
   public double invalidLocalRate;
+  public boolean hasOutage;
   public int discardCount;
   public int roundTripCount;
   public int yieldCount;
@@ -73,9 +74,16 @@ public final class FakeBlobs implements BlockSource {
     pendingFetches.add(
         () ->
             callback.accept(
-                bodies.containsKey(range.key())
-                    ? new Fetched(readRange(range))
-                    : new RunFailure.MissingBlob(range.key())));
+                answerFetch(range)));
+  }
+
+  private FetchResult answerFetch(Range range) {
+    if (hasOutage) {
+      return new RunFailure.Unavailable(range.key(), "outage");
+    }
+    return bodies.containsKey(range.key())
+        ? new Fetched(readRange(range))
+        : new RunFailure.MissingBlob(range.key());
   }
 
   /** Repeats {@code call} until it is DONE or has FAILED. */

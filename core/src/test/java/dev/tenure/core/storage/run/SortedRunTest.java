@@ -105,6 +105,28 @@ class SortedRunTest {
   }
 
   @Test
+  void readsAgainAfterAnOutageWhetherOrNotItHasReportedIt() {
+    RunRef run = writeRun(RunLayout.DEFAULT, createPuts(0, 3, 1, 20));
+    for (boolean isReported : List.of(true, false)) {
+      try (RunSession session = blobs.openSession();
+          var reader = new PointReader(session, List.of(run))) {
+        reader.seek(createKey(1));
+        blobs.hasOutage = true;
+        assertThat(reader.loadEntry()).isEqualTo(Step.MISS);
+        blobs.endFetches();
+        if (isReported) {
+          assertThat(blobs.runSteps(session, reader::loadEntry)).isEqualTo(Step.FAILED);
+          assertThat(session.getFailure()).isInstanceOf(RunFailure.Unavailable.class);
+        }
+        blobs.hasOutage = false;
+
+        blobs.completeSteps(session, reader::loadEntry);
+        assertThat(reader.getEntry()).isNotNull();
+      }
+    }
+  }
+
+  @Test
   void leavesNoTraceOfDeletedOrReplacedValuesInAFullMerge() {
     RunRef base =
         writeRun(

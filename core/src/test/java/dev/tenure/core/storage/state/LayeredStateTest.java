@@ -24,11 +24,13 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares a layered state with a sorted map, through flushes, merges, misses and invalid copies.
@@ -62,6 +64,33 @@ class LayeredStateTest {
     state.apply(new Operation.Delete("key"), new Position(1, 2));
     assertThatThrownBy(() -> state.apply(overwrite, new Position(1, 3)))
         .hasMessageContaining("valueLength=-1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void doesNotPassTheDeletedKeysOfAQueueInEveryScan(boolean isDescending) {
+    var blobs = new FakeBlobs(1, 1 << 30);
+    var state = new LayeredState(List.of());
+    int itemCount = 6000;
+    IntFunction<String> getKey = index -> "queue/" + (50_000 + (isDescending ? -index : index));
+    for (int index = 0; index < itemCount; index++) {
+      state.apply(new Operation.Put(getKey.apply(index), new byte[1]), new Position(1, 1));
+    }
+    for (int index = 0; index < itemCount; index++) {
+      if (index % 1000 == 0) {
+        state.freezeMemtable();
+        var flush = new Compactor.Input(state.getOlderLayers().subList(0, 1), index == 0);
+        state.replaceLayers(flush, blobs.compact(flush, RunLayout.DEFAULT));
+      }
+      try (RunSession session = blobs.openSession();
+          var scanner = new LayeredScanner(state, session, "queue/", "queue0", isDescending)) {
+        blobs.completeSteps(session, scanner::advance);
+        assertThat(scanner.copyEntry()).extracting(Entry::key).isEqualTo(getKey.apply(index));
+      }
+      state.apply(new Operation.Delete(getKey.apply(index)), new Position(1, 2));
+    }
+
+    assertThat(blobs.yieldCount).isLessThan(100);
   }
 
   private static final class Scenario {
