@@ -20,6 +20,7 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 - [Handlers on the loop, or mailboxes on a pool](decisions/handler-threads.md)
 - [Threads follow the load](decisions/loop-threads.md)
 - [Object state](decisions/object-state.md)
+- [Sorted runs, and a state in layers](decisions/sorted-runs.md)
 - [Turns, transactions and handlers that misbehave](decisions/object-turns.md)
 - [Background jobs in bounded steps](decisions/bounded-steps.md)
 - [Numbering and cancelling the runs of a task](decisions/task-runs.md)
@@ -83,6 +84,7 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 - [Recovery at full size](decisions/recovery-at-full-size.md)
 - [Failover stalls on real processes](decisions/failover.md)
 - [Failover with a full log and idle boards](decisions/failover-in-steady-state.md)
+- [Where a failover's time goes with large boards](decisions/failover-with-large-boards.md)
 - [Where the CPU goes after a kill](decisions/failover-cpu-shares.md)
 - [The stall after a kill](decisions/crash-stall.md)
 - [Counting crashes of requests that differ in each attempt](decisions/varying-crashes.md)
