@@ -11,11 +11,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Visits a range of a {@link LayeredState}. The state may change between calls: the scanner then
- * continues after the key that it returned last.
+ * continues after the key that it returned last. A change during each miss can keep it from
+ * advancing, so a caller that lets writes pass while it waits scans a fork.
  *
  * <p>Thread: the state's.
  */
 public final class LayeredScanner implements AutoCloseable {
+  /**
+   * A join restarts the scan, which then passes both ends of that range. It must exceed those 2.
+   */
   private static final int MIN_JOINED_DELETION_COUNT = 16;
 
   private final LayeredState state;

@@ -71,10 +71,7 @@ public final class FakeBlobs implements BlockSource {
   @Override
   public void fetch(Range range, Consumer<FetchResult> callback) {
     fetchedRanges.add(range);
-    pendingFetches.add(
-        () ->
-            callback.accept(
-                answerFetch(range)));
+    pendingFetches.add(() -> callback.accept(answerFetch(range)));
   }
 
   private FetchResult answerFetch(Range range) {
