@@ -10,7 +10,7 @@ A design review ran the tests of 0.3.0 on `b760fb52`, and found relaxed ones tha
 | `SocketMoveTest`, 6 s | Restored. The first final round of moves ignored the deadline, and after the last one a node needs 0.8 to 1.3 s to close its log. A repeated move now has to leave 1.5 s for that. |
 | `MoveStallTest`, 250 ms | Restored. Its long duplicate is deleted. |
 | `ForcedDeletionTest` | Not restorable: a new key without a time equals one in the damaged chunk. The test now asserts the refusal, and `IdempotencyTimeTest` the key with a time. |
-| `OverloadScenarioTest` | Unchanged: 10 seeds, and 100 in the long tests, which take minutes. |
+| `OverloadScenarioTest` | CI runs its 100 seeds again, and `bin/test` 10. |
 | `fault-run.ts`, erasure | Unchanged. The exemption is a browser crash that undoes a write to `localStorage`, and belongs to the store's redesign. |
 
 **Bounds.** A Java expected failure with a size now asserts a bound first. One with a single wrong result names it in its message, and one that

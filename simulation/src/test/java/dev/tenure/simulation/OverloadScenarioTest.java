@@ -17,6 +17,9 @@ import org.junit.jupiter.api.Test;
 
 /** A bucket that is slow for all nodes, or a fault of one node, must not make others fail. */
 class OverloadScenarioTest {
+  /** 10 by default, and 100 in CI. */
+  private static final int SEED_COUNT = Math.clamp(RandomSeedsTest.SEED_COUNT / 20, 10, 100);
+
   @Test
   void activatesObjectsWhileEachBucketRequestTakesOverASecond() {
     runWithEachSeed(
@@ -160,13 +163,9 @@ class OverloadScenarioTest {
         });
   }
 
-  int getSeedCount() {
-    return 10;
-  }
-
   /** It ends at the first seed that fails. */
   private void runWithEachSeed(LongConsumer scenario) {
-    LongStream.rangeClosed(1, getSeedCount()).forEach(scenario);
+    LongStream.rangeClosed(1, SEED_COUNT).forEach(scenario);
   }
 
   private static long countHealthyWithdrawals(long seed) {

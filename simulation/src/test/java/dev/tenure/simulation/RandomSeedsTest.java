@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class RandomSeedsTest {
   /** CI sets the variable to 2,250. */
-  private static final int SEED_COUNT =
+  static final int SEED_COUNT =
       Integer.parseInt(System.getenv().getOrDefault("TENURE_SIMULATION_SEEDS", "200"));
 
   @Test
