@@ -39,7 +39,7 @@ final class NextRelease {
               "new SupportedVersions\\([^)]*\\)",
               "new SupportedVersions(%d, %d, %d)"
                   .formatted(PEER_PROTOCOL - 1, PEER_PROTOCOL, FORMAT)),
-          new Patch(CORE + "peer/Service.java", "\\n}", ", NEXT_MESSAGE }"),
+          new Patch(CORE + "peer/Service.java", "(?m)^(  [A-Z_]+);", "$1, NEXT_MESSAGE;"),
           new Patch(
               CORE + "cluster/health/PeerProbe.java",
               "link\\.recordReply\\(.*\\);",
