@@ -79,6 +79,7 @@ public final class Node implements AdminBackend {
   private static final long TAKEOVER_CHECK_TIMEOUT_MILLIS = 2000;
   private static final long TAKEOVER_POLL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long UNREGISTER_TIMEOUT_SECONDS = 5;
+  private static final long MEMBER_CHECK_TIMEOUT_SECONDS = 5;
 
   private final NodeConfig config;
   private final Adapters adapters;
@@ -420,8 +421,7 @@ public final class Node implements AdminBackend {
     gateway.markNotReady().join();
     long deadlineNanos = System.nanoTime() + config.getShutdownTimeout().toNanos();
     if (script != null) {
-      // Before the handover, because no other node may be left to run the objects that it calls.
-      script.drainEntry(false, config.getShutdownTimeout().dividedBy(4));
+      drainEntryBeforeHandover(script, core);
     }
     Duration timeout = Duration.ofNanos(deadlineNanos - System.nanoTime());
     boolean isClean =
@@ -451,6 +451,18 @@ public final class Node implements AdminBackend {
     drainResult.complete(new DrainResult(config.getName(), isClean));
     admin.close();
     stopped.complete(isClean);
+  }
+
+  /** After the handover only other nodes run objects, so the last node takes no further work. */
+  private void drainEntryBeforeHandover(ScriptApplication application, CoreNode core) {
+    boolean isLastNode =
+        callOnLoop(() -> core.getLiveMembers().size() <= 1)
+            .completeOnTimeout(false, MEMBER_CHECK_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            .join();
+    if (isLastNode) {
+      application.closeEntry();
+    }
+    application.drainEntry(isLastNode, config.getShutdownTimeout().dividedBy(4));
   }
 
   private void unregisterNode(NodeRegistry registry) {

@@ -150,6 +150,8 @@ final class HttpExchange {
     context.origins.checkHost(request.headers());
     if (!script.isStarted()) {
       throw new RequestRejectedException(createNotReadyError(Readiness.WAITING_FOR_BUCKET));
+    } else if (script.isEntryClosed()) {
+      throw new RequestRejectedException(createNotReadyError(Readiness.LEAVING));
     }
     var _ =
         script

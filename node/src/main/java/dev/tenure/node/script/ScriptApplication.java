@@ -65,6 +65,7 @@ public final class ScriptApplication {
   private volatile List<Router> routers = List.of();
   private volatile @Nullable Deployment deployment;
   private volatile Map<String, IdScheme> idSchemes = Map.of();
+  private volatile boolean isEntryClosed;
   private int startedVersionCount;
 
   private record Deployment(
@@ -125,6 +126,15 @@ public final class ScriptApplication {
     }
     Bundle.checkFitsHeap(path);
     startVersions(readBundle(getDeployment().bundle()));
+  }
+
+  /** Makes the gateway refuse further requests to the entry. */
+  public void closeEntry() {
+    isEntryClosed = true;
+  }
+
+  public boolean isEntryClosed() {
+    return isEntryClosed;
   }
 
   /** Whether the entry and the assets can answer. */
