@@ -163,6 +163,7 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 
 - [The worker of TypeScript objects](decisions/typescript-worker.md)
 - [How a shard runs objects whose code is in another process](decisions/script-workers.md)
+- [Streamed bodies](decisions/streamed-bodies.md)
 - [Large messages and memory limits of scripts](decisions/script-messages-and-memory.md)
 - [How the objects of a worker share it](decisions/script-fairness.md)
 - [Many plain sockets on one script](decisions/script-fan-out.md)

@@ -251,7 +251,7 @@ describe('on Tenure', () => {
 
   test('a body that does not fit in the worker is refused when it is read whole', async () => {
     const { url, origin } = await createRemoteObject();
-    for (const target of [url, `${origin}/entry/name`]) {
+    for (const target of [url, `${origin}/entry/name`, `${origin}/wrapped/name`]) {
       const response = await postPattern(`${target}/whole`, MIB, { 'content-length': 5000 * MIB });
       expect(response.statusCode).toBe(413);
       expect(await text(response)).toContain('--worker-memory');

@@ -83,15 +83,18 @@ async function runEntry(
 }
 
 function handleEntryError(error: unknown): Response {
-  if (error instanceof RefusedError && error.code === 'too_large') {
-    return new Response(error.message, { status: 413 });
+  // These come from a body that the entry, or its object, could not read whole.
+  const { code } = Object(error) as { code?: unknown };
+  if (code === 'too_large' && (error instanceof RefusedError || 'remote' in (error as object))) {
+    return new Response(describeError(error), { status: 413 });
   }
-  const retryAfterSeconds = findRetryAfterSeconds(error);
+  const isOverloaded = error instanceof RefusedError && code === 'overloaded';
+  const retryAfterSeconds = isOverloaded ? 1 : findRetryAfterSeconds(error);
   if (retryAfterSeconds === undefined) {
     reportUncaught('Uncaught in fetch():', error, undefined);
     return new Response('Internal Server Error', { status: 500 });
   }
-  logError('Answering 503, because a stub has failed:', describeError(error));
+  logError('Answering 503, because of a retryable error:', describeError(error));
   const headers = { 'retry-after': String(retryAfterSeconds) };
   return new Response('Service Unavailable', { status: 503, headers });
 }

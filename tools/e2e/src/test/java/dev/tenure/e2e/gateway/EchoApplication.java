@@ -26,9 +26,13 @@ public final class EchoApplication {
   private EchoApplication() {}
 
   static Path writeJar(Path directory) throws IOException {
+    return writeJar(directory, EchoApplication.class.getNestMembers());
+  }
+
+  static Path writeJar(Path directory, Class<?>... classes) throws IOException {
     Path jarPath = directory.resolve("echo.jar");
     try (var jar = new ZipOutputStream(Files.newOutputStream(jarPath))) {
-      for (Class<?> member : EchoApplication.class.getNestMembers()) {
+      for (Class<?> member : classes) {
         String entryName = member.getName().replace('.', '/') + ".class";
         jar.putNextEntry(new ZipEntry(entryName));
         try (InputStream classFile = member.getResourceAsStream("/" + entryName)) {
