@@ -399,8 +399,9 @@ export class TenureClient extends Emitter<ClientEvents> {
     const socket = this.#connector.socket;
     if (socket !== undefined && this.#welcome !== undefined) {
       this.#writeRequests(socket);
-    } else if (this.#writes.size + this.#queries.size > 0) {
-      socket?.announceWaitingCalls();
+    }
+    if (this.#writes.size + this.#queries.size > 0) {
+      this.#connector.announceWaitingCalls();
     }
     this.#store?.saveChangedQueues();
   }

@@ -96,6 +96,14 @@ export class Connector {
     this.#scheduleAttempt(0);
   }
 
+  /** Tells the nodes whose Welcome is outstanding, so that a failover serves this object early. */
+  announceWaitingCalls(): void {
+    this.#hedge?.openSocket?.announceWaitingCalls();
+    if (!this.#isWelcomed) {
+      this.socket?.announceWaitingCalls();
+    }
+  }
+
   /** Drops the socket, and tries the next URL after a delay of at least `retryAfterMillis`. */
   reconnect(error: TenureError): void {
     if (performance.now() - this.#welcomedAtMillis > STABLE_CONNECTION_MILLIS) {

@@ -163,7 +163,7 @@ test('leaves a silent node for the successor in its route, and wakes its other c
   };
   const writer = await connectClient('a');
   // On its own, it would suspect the node only after a fifth of its timeout.
-  await connectClient('b');
+  const viewer = await connectClient('b');
 
   writer.send('write').catch(() => undefined);
   const hedge = await server.acceptConnection();
@@ -172,7 +172,12 @@ test('leaves a silent node for the successor in its route, and wakes its other c
   hedge.sendFrame(READY);
   hedge.sendFrame(WELCOME, 8, createPosition(0), 'heir-of-a', '');
 
-  expect((await server.acceptConnection()).offers).toContain('tenure.node-heir-of-b');
+  const idleHedge = await server.acceptConnection();
+  expect(idleHedge.offers).toContain('tenure.node-heir-of-b');
+  await idleHedge.completeRoundTrip();
+  expect(idleHedge.hasWaitingCalls).toBe(false);
+  viewer.send('write').catch(() => undefined);
+  await waitUntil(() => idleHedge.hasWaitingCalls);
 });
 
 test('moves only to a preferred URL, unless its node is leaving', () => {

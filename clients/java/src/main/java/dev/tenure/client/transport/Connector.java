@@ -250,6 +250,15 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
     sendHello(socket, 0);
     if (socket.equals(primary)) {
       session.handleHelloSent();
+    } else if (session.getPendingCallCount() > 0) {
+      announceCallsOnHedge();
+    }
+  }
+
+  /** An idle session's hedge would otherwise go on waiting behind the objects that clients use. */
+  void announceCallsOnHedge() {
+    if (hedge != null && hedge.isOpen()) {
+      hedge.announceWaitingCalls();
     }
   }
 

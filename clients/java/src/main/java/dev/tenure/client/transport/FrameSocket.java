@@ -65,6 +65,7 @@ final class FrameSocket implements Link.Handler, SilenceDetector.Handler {
   private boolean isOpen;
   private boolean isActivated;
   private boolean hasSentHello;
+  private boolean hasAnnouncedCalls;
 
   /** The id of the Ping behind the last upload, until its Pong; otherwise 0. */
   private long uploadPingId;
@@ -187,6 +188,16 @@ final class FrameSocket implements Link.Handler, SilenceDetector.Handler {
       isActivated = true;
       var frames = new ByteWriter();
       ClientFrameCodec.writeFrame(frames, new ClientFrame.Activate(connectionId));
+      writeMessage(frames);
+    }
+  }
+
+  /** Tells the node that calls wait for the Welcome, so that a failover serves this object early. */
+  void announceWaitingCalls() {
+    if (!hasAnnouncedCalls) {
+      hasAnnouncedCalls = true;
+      var frames = new ByteWriter();
+      ClientFrameCodec.writeFrame(frames, new ClientFrame.Ping(getTimestampMillis(), true));
       writeMessage(frames);
     }
   }

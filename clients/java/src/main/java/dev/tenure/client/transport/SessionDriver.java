@@ -144,6 +144,7 @@ public final class SessionDriver {
     }
     if (session.getPendingCallCount() > 0) {
       socket.recordCallSent();
+      connector.announceCallsOnHedge();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.tenure.client.transport;
 
+import dev.tenure.wire.ClientFrame.Ping;
 import static dev.tenure.client.transport.HedgeBudget.MAX_HEDGES_PER_NODE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -73,6 +74,27 @@ final class HedgeBudgetTest {
     runForTwoSeconds();
 
     assertThat(listHedges()).hasSize(SESSION_COUNT);
+  }
+
+  @Test
+  void announcesACallOnAHedgeThatWasOpenedWithoutOne() {
+    for (FakeLink link : primaries) {
+      link.receiveFrame(new ServerFrame.Confirm(1, new Position(1, 1), new byte[0]));
+    }
+    drivers.getFirst().getSession().send(new byte[1], _ -> {});
+    runForTwoSeconds();
+    FakeLink firstHedge = listHedges().getFirst();
+    firstHedge.receiveFrame(new ServerFrame.Ready());
+    firstHedge.receiveFrame(createWelcome("second"));
+    runForTwoSeconds();
+    assertThat(listHedges()).hasSize(SESSION_COUNT);
+    FakeLink idleHedge = listHedges().getLast();
+    assertThat(idleHedge.listSentFrames(Ping.class)).noneMatch(Ping::hasWaitingCalls);
+
+    drivers.forEach(driver -> driver.getSession().send(new byte[1], _ -> {}));
+    loop.runPendingTasks();
+
+    assertThat(idleHedge.listSentFrames(Ping.class)).anyMatch(Ping::hasWaitingCalls);
   }
 
   private List<FakeLink> listHedges() {
