@@ -64,6 +64,7 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 - [Resuming a connection that the application has revoked](decisions/resuming-connections.md)
 - [Reporting connections that end without `onClose`](decisions/lost-connections.md)
 - [What a new subscriber may read of the history](decisions/catch-up-of-new-subscribers.md)
+- [Continuing a subscription at a later owner](decisions/subscription-tickets.md)
 - [How many expired idempotency keys an object remembers](decisions/expired-idempotency-keys.md)
 
 ## Failure and recovery
@@ -102,6 +103,7 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 - [A move with one bucket write](decisions/short-moves.md)
 - [Transfer by record: the rules, before the code](decisions/transfer-by-record.md)
 - [Objects and sockets move together](decisions/moving-sockets.md)
+- [One order of nodes for heirs, drains and clients](decisions/one-order.md)
 - [Moves after an overload](decisions/needless-moves.md)
 - [Forwarding through a gateway, or moving to the owner](decisions/moving-to-the-owner.md)
 

@@ -192,7 +192,9 @@ final class FrameSocket implements Link.Handler, SilenceDetector.Handler {
     }
   }
 
-  /** Tells the node that calls wait for the Welcome, so that a failover serves this object early. */
+  /**
+   * Tells the node that calls wait for the Welcome, so that a failover serves this object early.
+   */
   void announceWaitingCalls() {
     if (!hasAnnouncedCalls) {
       hasAnnouncedCalls = true;

@@ -1,11 +1,11 @@
 package dev.tenure.client.transport;
 
-import dev.tenure.wire.ClientFrame.Ping;
 import static dev.tenure.client.transport.HedgeBudget.MAX_HEDGES_PER_NODE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Position;
 import dev.tenure.client.protocol.SessionListener;
+import dev.tenure.wire.ClientFrame.Ping;
 import dev.tenure.wire.ServerFrame;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
