@@ -78,6 +78,7 @@ final class HedgeBudgetTest {
 
   @Test
   void announcesACallOnAHedgeThatWasOpenedWithoutOne() {
+    loop.runPendingTasks();
     for (FakeLink link : primaries) {
       link.receiveFrame(new ServerFrame.Confirm(1, new Position(1, 1), new byte[0]));
     }
