@@ -77,8 +77,10 @@ public final class SimulateCommand {
       @Parameters(paramLabel = "OBJECT_COUNT") int objectCount,
       @Option(names = "--fault", defaultValue = "NONE", description = "${COMPLETION-CANDIDATES}.")
           CreationRun.Fault fault,
+      @Option(names = "--seconds", defaultValue = "60", description = "Stops after this time.")
+          int maxSeconds,
       @Option(names = "--seed", defaultValue = "1") long seed) {
-    new CreationRun(seed).run(nodeCount, objectCount, fault, System.out);
+    new CreationRun(seed).run(nodeCount, objectCount, fault, Duration.ofSeconds(maxSeconds), System.out);
   }
 
   @Command(name = "overload", description = "Measures a recovery on a bucket with a capacity.")

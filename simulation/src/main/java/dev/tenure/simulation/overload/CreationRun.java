@@ -28,7 +28,7 @@ public final class CreationRun {
     STALLED
   }
 
-  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration SETTLING_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final ObjectDirectory.Hints HINTS = new ObjectDirectory.Hints(2, List.of(), true);
 
@@ -46,11 +46,11 @@ public final class CreationRun {
             _ -> Board.createApplication(false));
   }
 
-  public void run(int nodeCount, int objectCount, Fault fault, PrintStream output) {
+  public void run(int nodeCount, int objectCount, Fault fault, Duration maxDuration, PrintStream output) {
     for (int index = 0; index < nodeCount; index++) {
       fleet.addNode("zone-" + index % 3).getBucketFaults().hasS3Latency = true;
     }
-    fleet.runUntilSettled(TIMEOUT);
+    fleet.runUntilSettled(SETTLING_TIMEOUT);
     fleet.runFor(Duration.ofSeconds(15));
     fleet.getBucket().setCapacity(new BucketCapacity(world, 16_000, 3_500, 400e6));
     fleet.getNodes().forEach(node -> node.getTraffic().resetCounts());
@@ -60,13 +60,14 @@ public final class CreationRun {
     for (int index = 0; index < objectCount; index++) {
       createObject(fleet.getNodes().get(index % nodeCount), Board.getObjectId(index));
     }
-    fleet.runUntil("all objects exist", () -> creationNanos.size() == objectCount, TIMEOUT);
+    world.getQueue().runUntil(() -> creationNanos.size() == objectCount, maxDuration.toNanos());
 
     output.printf(
-        "%d objects: median %.2f s, last %.2f s%n",
-        objectCount,
-        (creationNanos.get(objectCount / 2) - startNanos) / 1e9,
-        (creationNanos.getLast() - startNanos) / 1e9);
+        "%d of %d objects in %.2f s%n",
+        creationNanos.size(), objectCount, (world.getNowNanos() - startNanos) / 1e9);
+    if (creationNanos.size() > objectCount / 2) {
+      output.printf("half in %.2f s%n", (creationNanos.get(objectCount / 2) - startNanos) / 1e9);
+    }
     var counts = new TreeMap<String, Long>();
     for (SimulatedNode node : fleet.getNodes()) {
       node.getTraffic().getCounts().forEach((kind, count) -> counts.merge(kind, count, Long::sum));
