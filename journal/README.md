@@ -14,6 +14,7 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 - [The baseline](decisions/baseline.md)
 - [Design review](decisions/design-review.md)
 - [Class cycles](decisions/class-cycles.md)
+- [Plans and phases for an activation](decisions/activation-phases.md)
 - [One writer of heads, and one judge of positions](decisions/head-committer.md)
 - [The core loop: sockets and handlers on one thread](decisions/core-loop.md)
 - [Shards over one log](decisions/shards.md)
@@ -99,6 +100,7 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 ## Placement
 
 - [Activation, handover and placement](decisions/activation-and-placement.md)
+- [Asking every peer about a new name, in batches](decisions/batched-owner-search.md)
 - [Objects at their sockets](decisions/locality.md)
 - [A move with one bucket write](decisions/short-moves.md)
 - [Transfer by record: the rules, before the code](decisions/transfer-by-record.md)
