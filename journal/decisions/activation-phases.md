@@ -29,7 +29,8 @@ and 100 of 100 were equal on top of that removal. One more change is deliberate:
 
 ## Size
 
-The four packages have 9,452 lines, against 10,762. **That is due to code that has left them:** the head writers, the schema rollback and the messages of the owner search.
+At `80bd4491` the four packages have 9,462 lines, against 10,762. **That is due to code that has left them:** the head writers, the schema rollback and the messages of the owner search.
+With `storage.head`, `storage.history` and `storage.maintenance` they have 22,802, against 22,436 for `ownership` and `storage.history`, so the goal of fewer lines is missed.
 The classes that were split grew, from 2,774 lines to 3,240, or from 2,367 to 2,631 without imports and blank lines. About 90 of those came from `Ownership` and `LookupProgress`.
 The guess that plans and phases would shorten them was wrong: they name the decisions, and remove none. The largest file went from 965 to 789 lines.
 

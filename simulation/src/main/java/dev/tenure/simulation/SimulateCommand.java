@@ -80,7 +80,8 @@ public final class SimulateCommand {
       @Option(names = "--seconds", defaultValue = "60", description = "Stops after this time.")
           int maxSeconds,
       @Option(names = "--seed", defaultValue = "1") long seed) {
-    new CreationRun(seed).run(nodeCount, objectCount, fault, Duration.ofSeconds(maxSeconds), System.out);
+    new CreationRun(seed)
+        .run(nodeCount, objectCount, fault, Duration.ofSeconds(maxSeconds), System.out);
   }
 
   @Command(name = "overload", description = "Measures a recovery on a bucket with a capacity.")

@@ -46,7 +46,8 @@ public final class CreationRun {
             _ -> Board.createApplication(false));
   }
 
-  public void run(int nodeCount, int objectCount, Fault fault, Duration maxDuration, PrintStream output) {
+  public void run(
+      int nodeCount, int objectCount, Fault fault, Duration maxDuration, PrintStream output) {
     for (int index = 0; index < nodeCount; index++) {
       fleet.addNode("zone-" + index % 3).getBucketFaults().hasS3Latency = true;
     }

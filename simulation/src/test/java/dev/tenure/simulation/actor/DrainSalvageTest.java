@@ -4,6 +4,7 @@ import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryPoint;
@@ -23,6 +24,7 @@ import dev.tenure.wire.FormatVersion;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -366,12 +368,19 @@ class DrainSalvageTest extends DamageFixture {
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   void keepsTheWritesOfAContinuedObjectUnlessItHasPurgedThem(boolean isPurged, boolean isDamaged) {
-    Position lost = loseHeadAndOwner();
-    deleteKeys(HeadWitness.PREFIX);
-    // The name counts as new only while its log cannot be closed.
-    objects.setUnavailablePrefix("logs/");
+    IntStream.range(0, 3).forEach(index -> objects.fleet.addNode("zone-" + index));
+    objects.waitUntilSettled();
+    Position lost = writeInNewEpoch("put secret 1");
+    SimulatedNode owner = objects.findOwner(FIRST);
+    String leaseKey = Lease.getKey(owner.getLogStatus().incarnation());
+    List<SimulatedNode> followers = objects.fleet.getFollowers(owner);
+    // The name counts as new only while its log lacks its disks.
+    followers.forEach(SimulatedNode::kill);
+    owner.kill();
+    deleteKeys(HEAD_KEY, HeadWitness.PREFIX);
     assertThat(objects.get(FIRST, "get").status()).isEqualTo(200);
     objects.setUnavailablePrefix(LossReport.PREFIX);
+    followers.forEach(SimulatedNode::start);
     objects.post(FIRST, "fill a 2000000");
     if (isPurged) {
       checkPurge(ALL_WRITES);
@@ -384,7 +393,9 @@ class DrainSalvageTest extends DamageFixture {
     }
 
     objects.setUnavailablePrefix(null);
-    waitForDrain();
+    objects.waitUntil(
+        "the owner's log is drained",
+        () -> Lease.decode(leaseKey, bucket.getBody(leaseKey)).state() == Lease.State.DRAINED);
 
     assertThat(listSalvagedPositions()).isEqualTo(isPurged ? List.of() : List.of(lost));
   }
