@@ -23,8 +23,7 @@ A state summary is a field of the head that an `OwnerUpdate` writes. A head writ
 
 ## Evidence
 
-- The simulation's digest covers every frame, disk write and bucket write with its time. It was equal before and after the owners' and claims' move to the committer for 150 seeds, and for 120 seeds across each later pair of
-  simplifications. The commits for commands and for `Lineage` were checked by the tests alone.
+- The simulation's digest covers every frame, disk write and bucket write with its time. It was equal before and after the committer and `Lineage` for 200 seeds, and across each later step for 120.
 - `HeadWriterTest` has three ArchUnit rules. Each failed on a planted write, two of them in a command.
 - All of `RuleMutationTest`'s mutations still fail. The patch for R15 moved to `Lineage`.
 

@@ -25,13 +25,13 @@ The *source* runs epoch `e`. The *transfer head* is the source's last head with 
 | T8, floor | The source's floor stays below its tail and the record until the witness has `e + 1`. |
 | T9, source's drain | A record counts as a tail: the drain ends only after the transfer head and its witness. Beside a damaged head it raises the witness to the target and `e + 1`. |
 | T10, target's drain | A log with records is not drained while the witness precedes their epoch. Its first record names the source, so that the drain can tell this from a rollback. |
-| T11, no record | Whoever ends an owner whose log is not COMPLETE, and has no record, counts `e + 1` as used: the loss entry or the tombstone covers it. |
+| T11, reserved epoch | No other history continues in `e + 1`. An heir's epoch is at least `e + 2`. Whoever ends an owner whose log is not COMPLETE, and has no record, counts `e + 1` as used: the loss entry or the tombstone covers it. |
 | T12, cuts | A backup or export follows a record also in an open log. It reads the head again after each log that it had not read yet. |
 | T13, blobs | The target uploads, reserves and deletes no blob of its state until T5 is done. |
 
 ## Models
 
-`bin/model-check` runs all three. Each rule has at least one mutation that fails, 36 in all.
+`bin/model-check` runs all three. Each rule has at least one mutation that fails, 37 in all.
 
 | Model | Covers | States in CI |
 |---|---|---|
@@ -42,7 +42,7 @@ The *source* runs epoch `e`. The *transfer head* is the source's last head with 
 | `transfer-cut.pml` | A backup, rising floors, and a purge on each side | 0.5 million |
 | `transfer-blobs.pml` | Flushes, merges, reservations, collections and staged records | 2,243 |
 
-`--large` adds an epoch, a second write, or a second move beside damage. The options are not combined, one reader acts at a time, and no model checks liveness or
+`--large` adds an epoch, a second write, a second move beside damage, and heirs beside losses or damage (17 million states). Losses and damage are not combined, one reader acts at a time, and no model checks liveness or
 the delivery of salvage. The duration in T4 is a flag there, not a clock.
 
 ## Counterexamples
@@ -60,8 +60,10 @@ Each is a mutation now; `bin/model-check fail MODEL -DMUTATION=NAME`, with the o
 - **Transfer heads are equal in history, not in bytes** (`TARGET_KEEPS_OWN_HEAD`, `DELETE_BEFORE_CLAIM`). Each writer uploads the tail as its own chunk, and the loser's is garbage.
 - **A search can ask the target before the offer** (`SOURCE_DRAIN_KEEPS_WITNESS`). The source then transfers and dies, and the damaged object would be marked as ownerless. The raised witness voids that search.
 - **An heir must not hide the record** (`HEIR_PRECEDES_RECORD`). A reader that adds a closed heir's empty tail claims beside the target.
+- **An heir must not get `e + 1`** (`HEIR_REUSES_EPOCH`), as it does today if the closer's clock is behind. After a rollback, a slow reader stores a head without an owner in the closed heir's epoch. The target's witness
+  confirms it as the target's release. Only heirs and damage together showed this.
 
-Three failures of the first drafts were errors of the model, which lacked R18's comparisons of a witness's writes and owner.
+Five failures of the first drafts were errors of the model, which lacked parts of R18 and R22.
 
 ## What must change
 
@@ -72,7 +74,7 @@ Land the readers first. All of it belongs to format 6 and peer protocol 5.
 | `TailResolver` | A new result for a record (T6), before `resolveHeir`. Its four users then commit the transfer head as a `HeadChange.Continuation`, and read the head again: `Activation`, `LogDrainer`, `DeletionCommands`, `SchemaRollback`. |
 | `RecordIndex`, `LogDrain`, `SegmentReader` | They skip stop keys today. A transfer record must list its object (T9, T12). A stop key has only half of the object's key. |
 | `LogDrainer`, `LossReporter` | T9 and T10. With a live source, the target's drain waits for T7. If the source's log has lost the record, the drain first ends that owner (T11), which also fences the target's late claim. It then salvages the target's records, although the loss entry explains them. |
-| `Head.withoutClosedOwner`, `DeletionCommands.deleteAfterHeir`, `LogRepair` | T11, once format 6 is enabled. |
+| `Succession.findHeirLog`, `Head.withoutClosedOwner`, `DeletionCommands.deleteAfterHeir`, `LogRepair` | T11. Every node must derive the same heir's epoch, so the lease must say that its incarnation may transfer by record. |
 | `BucketHistories` | T12, beside `createInheritedObject`. The extent is that of the target's log, also if the source's is closed. |
 | `OwnerResolver`, `CollectCommand`, `MessageAudit`, `HistoryRemains` | A record counts as a tail, and links `e + 1` to `e` for a repair, as `HeadWitness.extendToHeir` does. |
 | `OwnerSearch`, `HeadSearch`, `ActivationPlanner` | T3 and T7. `Inheritances` already refuses beside any stop record. |

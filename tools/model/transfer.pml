@@ -47,6 +47,7 @@
 #define TARGET_DRAIN_BEFORE_HEAD 20    /* T10: the target's log is drained because the head does not name it */
 #define LOSS_KEEPS_EPOCH 21            /* -DLOSSES T11: a declared loss does not cover the next epoch */
 #define DELETION_KEEPS_EPOCH 22        /* -DLOSSES T11: a deletion beside a blocked log does not cover it */
+#define HEIR_REUSES_EPOCH 23           /* -DHEIRS -DDAMAGE T11: an heir's epoch may be the next one */
 #define MUTATED(name) (MUTATION == name)
 #ifndef MUTATION
 #define MUTATION 0
@@ -56,11 +57,12 @@
 #define SELF nodes[me]
 #define MAX(first, second) (first > second -> first : second)
 #define SET(target, newOwner, newEpoch, newWrites) target.owner = newOwner; target.epoch = newEpoch; target.writes = newWrites
-#define COPY(target, source) SET(target, source.owner, source.epoch, source.writes); target.lostEpoch = source.lostEpoch
-#define CLEAR(target) SET(target, 0, 0, 0); target.lostEpoch = 0
+#define COPY(target, source) SET(target, source.owner, source.epoch, source.writes); target.lostEpoch = source.lostEpoch; target.skippedEpoch = source.skippedEpoch
+#define CLEAR(target) SET(target, 0, 0, 0); target.lostEpoch = 0; target.skippedEpoch = 0
 #define EQUALS(first, second) (first.owner == second.owner && first.epoch == second.epoch && first.writes == second.writes)
 #define IS_BEHIND(key) (witness.epoch > key.epoch || (witness.epoch > key.lostEpoch && (witness.writes & ~key.writes) != 0) || \
-  (witness.epoch == key.epoch && key.owner != NOBODY && witness.owner != key.owner))
+  witness.epoch == key.skippedEpoch || (witness.epoch == key.epoch && key.owner != NOBODY && witness.owner != key.owner))
+#define HEIR_EPOCH(key) (key.epoch + 2 - MUTATED(HEIR_REUSES_EPOCH))
 #define IS_CLOSED(node) (nodes[node].log == CLOSED || nodes[node].log == DRAINED)
 #define GET_TAIL(node, ofEpoch) (nodes[node].tailEpoch == ofEpoch -> nodes[node].tail : 0)
 #define HAS_RECORD(key) (nodes[key.owner].recordEpoch == key.epoch)
@@ -76,8 +78,9 @@
 
 mtype = { ACTIVE, BLOCKED, CLOSED, DRAINED, IDLE, UNCLAIMED, CLAIMED, OWNING, STOPPED, TRANSFERRED, HAS_READ, PREPARED, WRITTEN };
 
-/* Epoch 0 is no key. A loss or a deletion may have removed the writes through lostEpoch. */
-typedef Head { byte owner; byte epoch; byte writes; byte lostEpoch }
+/* Epoch 0 is no key. A loss or a deletion may have removed the writes through lostEpoch.
+   A witness of skippedEpoch is from another branch, which the revisions show (R18). */
+typedef Head { byte owner; byte epoch; byte writes; byte lostEpoch; byte skippedEpoch }
 
 /* base is the head that its next CAS replaces. An offer has the epoch that it leads to. */
 typedef Node {
@@ -136,7 +139,7 @@ inline offerTo(node) {
   (SELF.phase == OWNING || (MUTATED(MOVE_BEFORE_CLAIM) && SELF.phase == UNCLAIMED)))
 
 inline inheritObject() {
-  startEpoch(me, UNCLAIMED, head, head.epoch + 1, head.writes); SELF.state = SELF.state | GET_TAIL(head.owner, head.epoch);
+  startEpoch(me, UNCLAIMED, head, HEIR_EPOCH(head), head.writes); SELF.state = SELF.state | GET_TAIL(head.owner, head.epoch);
   nodes[head.owner].isHeirUsed = true; endOffer(me)
 }
 
@@ -221,7 +224,10 @@ inline endOwner(next, seen) {
      next.writes = next.writes | GET_TAIL(seen.owner, seen.epoch);
      if
      :: OLD.isExpired -> next.epoch = next.epoch + !MUTATED(LOSS_KEEPS_EPOCH); next.lostEpoch = next.epoch
-     :: HAS_HEIR(seen.owner) && IS_CLOSED(OLD.heir) -> next.epoch++; next.writes = next.writes | GET_TAIL(OLD.heir, next.epoch)
+     :: HAS_HEIR(seen.owner) && IS_CLOSED(OLD.heir) ->
+        next.epoch = HEIR_EPOCH(seen); next.skippedEpoch = (MUTATED(HEIR_REUSES_EPOCH) -> 0 : seen.epoch + 1);
+        next.writes = next.writes | GET_TAIL(OLD.heir, next.epoch);
+        next.lostEpoch = (nodes[OLD.heir].isExpired -> next.epoch : next.lostEpoch)
      :: HAS_HEIR(seen.owner) && !IS_CLOSED(OLD.heir) -> OLD.isHeirUsed = true
      :: else
      fi
@@ -260,8 +266,10 @@ proctype Reader() {
 #ifdef LOSSES
   :: d_step {
        step == HAS_READ && seen.owner != NOBODY &&
-         (OLD.log == BLOCKED || (IS_CLOSED(seen.owner) && (!HAS_RECORD(seen) || MUTATED(DELETION_IGNORES_RECORD)))) ->
-       SET(next, NOBODY, seen.epoch + (OLD.isExpired && !MUTATED(DELETION_KEEPS_EPOCH)), 0); next.lostEpoch = next.epoch; step = PREPARED
+         (OLD.log == BLOCKED || (IS_CLOSED(seen.owner) && (!HAS_HEIR(seen.owner) || IS_CLOSED(OLD.heir)) &&
+           (!HAS_RECORD(seen) || MUTATED(DELETION_IGNORES_RECORD)))) ->
+       SET(next, NOBODY, (HAS_HEIR(seen.owner) -> HEIR_EPOCH(seen) : seen.epoch + (OLD.isExpired && !MUTATED(DELETION_KEEPS_EPOCH))), 0);
+       next.lostEpoch = next.epoch; step = PREPARED
      }
 #endif
   :: d_step {
