@@ -38,6 +38,34 @@ header pairs until the program asks for more. `streams.test.ts` compares 21 case
 
 ## Measurements
 
+`typescript/test/stream-benchmark.ts`, with three nodes and the client on 8 cores of a quiet AMD EPYC machine, Node.js 20, one body of 1 GiB at a time, in three runs.
+The first byte is that of 200 requests, each on a new connection.
+
+| Producer or reader | Download, MB/s | Upload, MB/s | First byte: p50; p99, in ms |
+|---|---|---|---|
+| The entry | 431, 583, 491 | 530, 572, 508 | 5.7 to 6.0; 12.2 to 18.7 |
+| An object on the client's node | 192, 246, 245 | 572, 593, 564 | 6.4 to 6.9; 11.6 to 18.3 |
+| An object on another node | 244, 230, 257 | 444, 443, 457 | 7.1 to 8.3; 13.6 to 15.2 |
+
+The largest worker grew from about 160 to 226 MiB. With bodies of 5,000 MiB on four shared cores it grew from 147 to 210 MiB, each node had a heap of 1 GiB,
+the rates were 153 to 381 MB/s, and the first byte's p99 was 18 to 27 ms. An object's download has half of the entry's rate, probably because the sender reads
+its whole credit, and then waits for the gate. Java objects and workerd were not measured.
+
+### `stub.fetch`
+
+Writes of 250 bytes to 1,000 objects in a closed loop, with three nodes on 6 cores, for 4 s after 25 s of warm-up. The CPU is that of the nodes and their workers,
+including compilation. Old and new ran alternately; the new runs shared the machine with two other clusters, on other cores.
+
+| Build | 256 connections: requests/s | CPU for each, in µs | Of that, the workers' main threads | 16 connections: p50, in ms |
+|---|---|---|---|---|
+| Before streams, `c6909e22` | 3,252, 3,622, 3,826 | 1,767, 1,537, 1,485 | 858, 802, 787 | 8.5, 9.6, 10.2 |
+| With streams | 5,430, 6,086, 6,200 | 994, 895, 880 | 268, 249, 262 | 7.5, 6.6, 6.4 |
+| Also pacing the entry's requests, `c3298fb9`; removed | 5,536, 6,328, 6,248 | 940, 860, 859 | 262, 255, 256 | 8.2, 7.5, 6.8 |
+
+Letting an entry's requests wait up to 4 ms for each other on a busy node saved 2 to 5% of the CPU, and cost 0.4 to 0.9 ms in every run with 16 connections.
+The goal of 400 µs is not reached. The nodes take about 600 µs, spread over the shards, the HTTP threads, the log and the workers' I/O threads. A request still has six
+worker messages, each of which wakes a reader or writer thread and a shard. The next step is to read and write the workers' sockets on the shard itself.
+
 One worker against a stand-in for its node, with 16 writes through `stub.fetch` in flight, on a loaded machine and Node.js 20:
 
 | Worker | CPU for a request |

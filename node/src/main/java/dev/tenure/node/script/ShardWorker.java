@@ -268,9 +268,7 @@ final class ShardWorker implements WorkerSupervisor.Worker {
                       scheduler.execute(() -> calls.remove(id));
                     }
                   });
-          batch.add(createOutput(type, "id", id, properties));
-          // The later messages of requests that have started together also share their batches.
-          flushPacer.requestFlush(type.equals("fetch"));
+          send(type, "id", id, properties);
         });
     return answer;
   }
