@@ -1,12 +1,12 @@
 package dev.tenure.core.cluster;
 
-import dev.tenure.core.cluster.membership.PeerProfiles;
 import dev.tenure.core.model.FormerMember;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.model.Succession;
 import dev.tenure.core.model.Verdict;
+import dev.tenure.core.peer.PeerProfiles;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

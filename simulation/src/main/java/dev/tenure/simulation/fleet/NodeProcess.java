@@ -2,11 +2,11 @@ package dev.tenure.simulation.fleet;
 
 import dev.tenure.core.CoreNode;
 import dev.tenure.core.cluster.ClusterIdentity;
-import dev.tenure.core.cluster.membership.PeerProfiles;
 import dev.tenure.core.cluster.startup.DiskIdentity;
 import dev.tenure.core.cluster.startup.FormatGate;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.model.Peer;
+import dev.tenure.core.peer.PeerProfiles;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.FrameTransport;

@@ -8,6 +8,7 @@ import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.lease.LeaseDirectory;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.Peer;
+import dev.tenure.core.peer.PeerProfiles;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.wire.MalformedDataException;

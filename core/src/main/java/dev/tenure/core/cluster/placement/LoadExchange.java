@@ -2,11 +2,11 @@ package dev.tenure.core.cluster.placement;
 
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.membership.Membership;
-import dev.tenure.core.cluster.membership.PeerProfiles;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.peer.Messenger;
+import dev.tenure.core.peer.PeerProfiles;
 import dev.tenure.core.peer.Service;
 import dev.tenure.core.port.PeerNetwork;
 import dev.tenure.wire.ByteReader;

@@ -1,11 +1,11 @@
 package dev.tenure.core.cluster.placement;
 
 import dev.tenure.core.cluster.Cluster;
-import dev.tenure.core.cluster.membership.PeerProfiles;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.ObjectOrder;
 import dev.tenure.core.model.Peer;
+import dev.tenure.core.peer.PeerProfiles;
 import dev.tenure.wire.ServerFrame;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -2,7 +2,7 @@ package dev.tenure.core.session.routing;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Principal;
-import dev.tenure.core.cluster.membership.PeerProfiles;
+import dev.tenure.core.peer.PeerProfiles;
 import dev.tenure.core.session.InterruptedSubscriptions;
 import dev.tenure.core.session.SavedConnection;
 import dev.tenure.core.session.SubscriptionTicket;

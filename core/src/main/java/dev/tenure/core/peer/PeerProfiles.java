@@ -1,4 +1,4 @@
-package dev.tenure.core.cluster.membership;
+package dev.tenure.core.peer;
 
 import dev.tenure.core.model.Peer;
 import dev.tenure.wire.ByteReader;
