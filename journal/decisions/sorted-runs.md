@@ -102,6 +102,7 @@ sequences; the code has to ask `Lineage` whether the runs' position is PRESENT i
 - An independent test found that a failed fetch stayed in its cursor, and failed later reads after the outage.
 - It also found that each scan for the head of a queue passed all earlier deletions: 13,351 yields for 6,000 items. A scan now replaces 16 or more adjacent deletions with one range
   in the memtable, and takes fewer than 100. A fork is not changed, so it still passes those that no scan of its state has joined.
+- That range names two deleted keys, and the same test found that it brought them past a purge. No scan joins deletions between `beginPurge` and the end of its merge.
 
 ## How to connect it
 
@@ -112,13 +113,13 @@ sequences; the code has to ask `Lineage` whether the runs' position is PRESENT i
 3. A turn opens a `RunSession`, and repeats a reader's call. After MISS it sets a flag in `whenFetched`, and blocks on that. The shard scans a `fork`, and posts itself a task from `whenFetched`.
 4. After the load, a small board should return to one tree: replay its records since the activation onto the loaded snapshot. That also restores the `DeletionLog`, which delta snapshots need and a memtable does not keep.
 5. A blind append cannot be checked against the limit of a value, nor an overwrite against its length. A transaction reads that length first, unless the memtable has the value. A replay does not.
-6. Limits can use the stored totals plus `getMemtableBytes`. `TotalsCounter` gives exact ones, and reads the old value of each changed key for that.
+6. A scan can change the memtable, so its owner reads `getHeapBytes` after a read too. Limits can use the stored totals plus `getMemtableBytes`. `TotalsCounter` gives exact ones, and reads the old value of each changed key for that.
 
 **Runs:** call `freezeMemtable`, ask the `CompactionPolicy`, start a `CompactionJob`, and store its `RunRef` in the head with the blob id and the totals. Then call `replaceLayers`. Delete the replaced runs
 only when no fork reads them. A long merge should not include the memtable, since checkpoints wait for its flush. `ReachableBlobs` and `Head.mayDropBlobsOf` need `listPartKeys`.
 
 **The disk cache** is a `BlockSource`. `readLocal` reads a file synchronously, `discardLocal` follows a wrong checksum, and `fetch` wraps `BucketBlockSource`. Spill files are runs whose parts go to
-that source. Without it, each session fetches a small run again, because `BlockCache` keeps only decoded blocks. A purge calls `BlockCache.shrinkTo(0)`.
+that source. Without it, each session fetches a small run again, because `BlockCache` keeps only decoded blocks. A purge starts with `beginPurge`, and ends with `BlockCache.shrinkTo(0)`.
 
 ## Left
 

@@ -27,6 +27,7 @@ public final class LayeredState {
   private List<Layer> layers = List.of();
   private long modificationCount;
   private boolean isInTransaction;
+  private boolean isPurging;
 
   /** {@code olderLayers} starts with the newest. */
   public LayeredState(List<? extends Layer> olderLayers) {
@@ -99,6 +100,16 @@ public final class LayeredState {
     }
   }
 
+  /**
+   * Freezes the memtable, and returns the merge after which no layer has a key or a value that is
+   * deleted or replaced now. No other compaction may be in progress.
+   */
+  public Compactor.Input beginPurge() {
+    freezeMemtable();
+    isPurging = !olderLayers.isEmpty();
+    return new Compactor.Input(olderLayers, true);
+  }
+
   /** Returns the immutable layers, the newest first. */
   public List<Layer> getOlderLayers() {
     return olderLayers;
@@ -123,6 +134,7 @@ public final class LayeredState {
           "a compaction's input is not in the state: input=%s, layers=%s"
               .formatted(input, olderLayers));
     }
+    isPurging &= !input.includesOldest();
     var replaced = new ArrayList<>(olderLayers.subList(0, startIndex));
     result.ifPresent(replaced::add);
     replaced.addAll(olderLayers.subList(endIndex, olderLayers.size()));
@@ -161,7 +173,8 @@ public final class LayeredState {
    * it is, because several threads may scan it.
    */
   void joinDeletions(ScanRange emptyRange) {
-    if (!isFork) {
+    // The range names deleted keys, which would outlive a purge in the memtable.
+    if (!isFork && !isPurging) {
       modificationCount++;
       memtable.deleteRange(emptyRange.startKey(), emptyRange.endKey());
     }

@@ -93,6 +93,30 @@ class LayeredStateTest {
     assertThat(blobs.yieldCount).isLessThan(100);
   }
 
+  @Test
+  void keepsNoDeletedKeyThatAScanPassesDuringAPurge() {
+    var blobs = new FakeBlobs(1, 1 << 30);
+    var state = new LayeredState(List.of());
+    state.apply(new Operation.Put("live", new byte[1]), new Position(1, 1));
+    state.freezeMemtable();
+    for (int index = 0; index < 20; index++) {
+      state.apply(new Operation.Delete("deleted" + index), new Position(1, 2));
+    }
+
+    Compactor.Input purge = state.beginPurge();
+    try (RunSession session = blobs.openSession();
+        var scanner = new LayeredScanner(state, session, "", null, false)) {
+      blobs.completeSteps(session, scanner::advance);
+      assertThat(scanner.copyEntry()).extracting(Entry::key).isEqualTo("live");
+    }
+    state.replaceLayers(purge, blobs.compact(purge, RunLayout.DEFAULT));
+
+    assertThat(state.getMemtableBytes()).isZero();
+    assertThat(state.getOlderLayers())
+        .map(layer -> ((RunRef) layer).entryCount())
+        .containsExactly(1L);
+  }
+
   private static final class Scenario {
     private final SplittableRandom random;
     private final FakeBlobs blobs;
