@@ -37,7 +37,7 @@ No rule changed: each question is still sent after the read of the witness, and 
 | | | after | 16.2 | 137,711 | 156 | 37,275 |
 | 180, 20,800 | none | before | 14.4 | 7,462,510 | 64,440 | 144,216 |
 | | | after | 14.4 | 1,414,458 | 0 | 144,217 |
-| | slow | before | not measured: the simulation was too slow | | | |
+| | slow | before | 19,142 objects in 15 | 25,450,869 | 197,670 | 170,358 |
 | | | after | 14.5 | 1,383,128 | 0 | 137,722 |
 | | stalled | after | 24.8 | 1,267,591 | 436 | 223,981 |
 

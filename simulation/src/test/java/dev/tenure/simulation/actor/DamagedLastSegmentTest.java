@@ -64,7 +64,7 @@ class DamagedLastSegmentTest {
   }
 
   @Test
-  @ExpectedFailure(message = "after the restart] expected: \"a=2\" but was: \"deadline_exceeded")
+  @ExpectedFailure(message = "after the restart] expected: \"a=2\" but was: \"timed out")
   void recoversASegmentWithoutAHeaderFromIntactDisks() {
     truncateSegmentAndCheckState(0);
   }
@@ -183,7 +183,14 @@ class DamagedLastSegmentTest {
 
     restartNodes(Duration.ofMinutes(12));
 
-    assertThat(objects.get(FIRST, "get").body()).as("the state after the restart").isEqualTo("a=2");
+    // The error's code depends on whether the gateway is the node that waits for the recovery.
+    String body =
+        objects
+            .get(FIRST, "get")
+            .body()
+            .replaceFirst(
+                "^(deadline_exceeded|unavailable: .* did not answer within).*", "timed out");
+    assertThat(body).as("the state after the restart").isEqualTo("a=2");
   }
 
   /** Leaves entries that are not uploaded in every log, and returns a segment with several. */

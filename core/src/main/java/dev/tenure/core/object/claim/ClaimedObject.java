@@ -239,7 +239,7 @@ public final class ClaimedObject<R extends ResidentObject>
   }
 
   @Override
-  public OwnerHistoryReader getHistoryReader() {
+  public OwnedHistory getHistoryReader() {
     return reader;
   }
 

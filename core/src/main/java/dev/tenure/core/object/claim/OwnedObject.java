@@ -74,7 +74,7 @@ public interface OwnedObject {
   /** Returns the history with every appended record. */
   History getHistory();
 
-  OwnerHistoryReader getHistoryReader();
+  OwnedHistory getHistoryReader();
 
   /** Includes the records that no head holds. */
   Lineage getLineage();

@@ -36,15 +36,12 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Thread: the event loop.
  */
-public record OwnerHistoryReader(
-    Ownership<?> ownership, Checkpointer checkpointer, HeadUpdates updates, Retention retention) {
+record OwnerHistoryReader(
+    Ownership<?> ownership, Checkpointer checkpointer, HeadUpdates updates, Retention retention)
+    implements OwnedHistory {
   private static final Logger LOGGER = LoggerFactory.getLogger(OwnerHistoryReader.class);
 
-  /**
-   * Finds the last write that is not after {@code position} in epoch or in sequence. The result
-   * equals {@code position} exactly if that is in the history or has sequence 0 (R15). The callback
-   * runs inside the call unless the epoch is older than the head's epoch table.
-   */
+  @Override
   public void findSurvivingPosition(Position position, Consumer<HistoryResult<Position>> callback) {
     this.<Position>read(
         (history, next) -> createReader().findSurvivingPosition(history, position, next),
@@ -59,12 +56,12 @@ public record OwnerHistoryReader(
         });
   }
 
-  /** Whether {@link #findSurvivingPosition} has to read the bucket. */
+  @Override
   public boolean needsBucketToCheck(Position position) {
     return HistoryReader.needsBucketToCheck(checkpointer.getHistory(), position);
   }
 
-  /** Finds the {@code salvaged} writes that the history lacks. */
+  @Override
   public void selectLostWrites(
       List<WriteRecord> salvaged, Consumer<HistoryResult<LostWrites>> callback) {
     read(
@@ -74,10 +71,7 @@ public record OwnerHistoryReader(
         callback);
   }
 
-  /**
-   * Reads consecutive records from {@code afterSequence + 1}. It stops at the last one appended
-   * before the call, or at the first that brings the total to {@code maxBytes}.
-   */
+  @Override
   public void readRecords(
       long afterSequence, long maxBytes, Consumer<HistoryResult<List<WriteRecord>>> callback) {
     if (failIfDeleted(callback)) {
@@ -127,12 +121,12 @@ public record OwnerHistoryReader(
                 callback.accept(new Failure<>(HistoryResult.Cause.NO_MEMORY, error.message())));
   }
 
-  /** Builds a separate copy of the state as it was at {@code point}. */
+  @Override
   public void readState(HistoryPoint point, Consumer<HistoryResult<RestoredState>> callback) {
     readState(point, () -> false, callback);
   }
 
-  /** Once {@code isExpired} is true, a read that has met an unreadable blob is not repeated. */
+  @Override
   public void readState(
       HistoryPoint point,
       BooleanSupplier isExpired,
@@ -162,6 +156,7 @@ public record OwnerHistoryReader(
             }));
   }
 
+  @Override
   public void findPurgeSequence(HistoryPoint point, Consumer<HistoryResult<Long>> callback) {
     read((history, next) -> createReader().findPurgeSequence(history, point, next), callback);
   }
