@@ -9,8 +9,10 @@ Both need a fact that no bundle has: which types this cluster has run, and since
 
 ## The record
 
-`types.json` has each type's id scheme, the types that have run and are not declared deleted, and the last 16 sets of types. A start reads it with one GET, and writes it by CAS only if it changes.
-It is written from format 6 on. Each node keeps a copy on its disk, which gives the same check before that, and restores the key if the bucket loses it.
+`types.json` has each type's id scheme, the types that have run and are not declared deleted, and the last 16 sets of types. A start reads it, and writes it by CAS only if it changes.
+It is written from format 6 on. Each node keeps a copy on its disk, which gives the same check before that.
+That copy was also meant to cover a lost key, but an independent test started a node with an empty disk first, which took the cluster for an upgraded one and changed every id. The record now has a second key,
+`types-witness.json`. If both are lost and that happens, the nodes that kept their copies refuse to start instead of adopting the guess.
 
 | Option for a removed rename | Result |
 |---|---|
@@ -40,7 +42,7 @@ Programs have stored the old strings, so those types keep the scheme `shared`:
 - Below format 6 every type is `shared`, so a rolling upgrade and a rollback change nothing.
 - The first record gives all types `shared` if the bucket has a lease or a head. That covers an upgraded cluster, and an earlier backup or export.
 - A later new type is `distinct`, unless its bundle has protocol 1. Such a bundle is refused for a `distinct` type.
-- A backup has a copy of the record. An export marks its objects with `distinctIds`, and an import refuses a type that has the other scheme. A recovery of single objects from another cluster does not check.
+- A backup has a copy of the record. An export marks its objects with `distinctIds`, and an import or a recovery refuses a type that has the other scheme.
 
 Workers therefore start after the record is read. Starting them earlier would need a guess and a restart, or would fail a module that computes an id's string as it loads.
 

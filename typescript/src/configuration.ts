@@ -1,3 +1,4 @@
+export const MANIFEST_FILE_NAME = 'tenure-script.json';
 export const CONFIGURATION_FILE_NAME = 'configuration.json';
 export const APPLICATION_FILE_NAME = 'application.mjs';
 

@@ -136,7 +136,7 @@ const SCENARIO_RESULTS: Record<string, unknown> = {
     '200 DELETE body',
     '200 text',
   ],
-  failFetch: ['Error: aborted', containing('TimeoutError'), true],
+  failFetch: ['Error: aborted', containing('TimeoutError'), true, true],
   useGlobals: {
     groups: { name: 'b' },
     disposed: ['deferred'],
@@ -204,6 +204,10 @@ const RAW_RESPONSES: Record<string, Buffer> = {
   '/raw/gzip': formatResponse('200 OK\r\ncontent-encoding: gzip', gzipSync('ok')),
   '/raw/empty': formatResponse('204 No Content\r\ncontent-encoding: gzip', Buffer.of()),
   '/raw/redirect': formatResponse('302 Found\r\nlocation: /echo'),
+  '/raw/short-gzip': formatResponse(
+    '200 OK\r\ncontent-encoding: gzip',
+    gzipSync('ok').subarray(0, -9),
+  ),
   '/raw/short': formatResponse('200 OK', Buffer.from('ok'), 3),
 };
 

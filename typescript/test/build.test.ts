@@ -108,7 +108,13 @@ const ENVIRONMENTS = {
   compatibility_date: '2026-01-01',
   vars: { SKIP_AUTH: 'true' },
   tenure: { classes: { ChatRoom: { type: 'room' } } },
-  env: { production: bindClasses('ChatRoom'), staging: { triggers: { crons: ['* * * * *'] } } },
+  env: {
+    production: {
+      ...bindClasses('ChatRoom'),
+      tenure: { classes: { ChatRoom: { access: 'public' } } },
+    },
+    staging: { triggers: { crons: ['* * * * *'] } },
+  },
 };
 
 test('an environment inherits what it does in Wrangler, and so no vars', () => {
@@ -159,8 +165,14 @@ test("follows a generated configuration, and keeps the project's types", () => {
   );
 });
 
-test('publishes no hidden file or dependency of the asset directory', () => {
-  const files = { '.dev.vars': '', 'node_modules/a': '', '.well-known/a': '', 'index.html': '' };
+test('publishes no hidden file, dependency or bundle of the asset directory', () => {
+  const files = {
+    '.dev.vars': '',
+    'node_modules/a': '',
+    '.well-known/a': '',
+    'index.html': '',
+    'app.bin': 'PK tenure-script.json',
+  };
 
   const { readOutput } = buildProject({ assets: { directory: '.' } }, files);
 
@@ -252,6 +264,7 @@ test.each([
   ],
   ['a pattern starts with / or !/', { assets: { directory: '.', run_worker_first: ['a/*'] } }, {}],
   ['needs a default export', { assets: { directory: '.', run_worker_first: true } }, {}],
+  ['have the name ChatRoom', { ...bindClasses('ChatRoom'), vars: { ChatRoom: '' } }, {}],
   ['main.ts:1:7', {}, { 'main.ts': 'import "missing";' }],
   ['does not provide the module "tenure:sockets"', {}, { 'main.ts': 'import "tenure:sockets";' }],
 ])('fails with: %s', (message, settings, files) => {

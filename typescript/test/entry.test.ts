@@ -43,6 +43,8 @@ function writeProject(version: number): void {
           return new Response(new Date('2027-01-09T23:30Z').toLocaleDateString());
         } else if (route === 'client') {
           return new Response(request.headers.get('cf-connecting-ip') + ' ' + request.url.split(':')[0]);
+        } else if (route === 'header') {
+          return new Response(request.headers.get(name));
         } else if (route === 'later') {
           ctx.waitUntil(scheduler.wait(Number(delayMillis)).then(() => counter.add(1)));
         }
@@ -87,6 +89,18 @@ test('only a trusted proxy can name the address and the scheme of a client', asy
 
   expect(await (await fetch(`${url}/client`, { headers })).text()).toBe('192.0.2.2 https');
   expect(await describeClient(url)).toBe('127.0.0.9 http');
+});
+
+test.each([
+  ['tenure-client-address', '127.0.0.1'],
+  ['x-real-ip', '127.0.0.1'],
+  ['x-forwarded-proto', 'http'],
+])('replaces a forged %s', async (name, expected) => {
+  const response = await fetch(`${cluster.urls[0] ?? ''}/header/${name}`, {
+    headers: { [name]: '192.0.2.1' },
+  });
+
+  expect(await response.text()).toBe(expected);
 });
 
 test.for(BALANCERS)(

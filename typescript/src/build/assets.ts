@@ -19,7 +19,7 @@ import {
   type AssetFile,
   type Site,
 } from '../assets/site.js';
-import { hasFeature } from '../configuration.js';
+import { hasFeature, MANIFEST_FILE_NAME } from '../configuration.js';
 import { readHeaderRules, readRedirectRules } from './asset-rules.js';
 import type { Project } from './project.js';
 import { readTextFile } from './text-file.js';
@@ -42,6 +42,12 @@ interface Page {
   readonly path: string;
   readonly hash: string;
   readonly headers: [string, string][];
+}
+
+/** An earlier build's output has the server's code and variables. A ZIP file lists its names as text. */
+function isBundle(path: string): boolean {
+  const content = readFileSync(path);
+  return content.toString('latin1', 0, 2) === 'PK' && content.includes(MANIFEST_FILE_NAME);
 }
 
 /** Returns the path of each published file, as its names below `source`. */
@@ -76,7 +82,7 @@ function listPublishedFiles(source: string): string[][] {
     if (realNames[0] !== '..' && realNames[0] !== '' && isExcluded(realNames, isDirectory)) {
       return [];
     }
-    return isDirectory ? listChildren(names) : [names];
+    return isDirectory ? listChildren(names) : isBundle(path) ? [] : [names];
   };
   return listChildren([]);
 }

@@ -1,6 +1,7 @@
 /** Builds a Wrangler project into the directory that a node runs. */
 import { mkdirSync, realpathSync, writeFileSync } from 'node:fs';
 import { join, resolve } from 'node:path';
+import { MANIFEST_FILE_NAME } from '../configuration.js';
 import { writeAssets } from './assets.js';
 import { bundleWorker } from './bundle.js';
 import { readProject } from './project.js';
@@ -42,7 +43,7 @@ async function buildProject(projectDirectory: string, outputDirectory: string): 
     handlesRestore: code.includes('onRestore'),
     tracksConnections: code.includes('onConnectionLost'),
   };
-  writeFileSync(join(outputDirectory, 'tenure-script.json'), JSON.stringify(manifest));
+  writeFileSync(join(outputDirectory, MANIFEST_FILE_NAME), JSON.stringify(manifest));
 }
 
 async function runCommand([projectDirectory, outputDirectory]: string[]): Promise<void> {

@@ -48,6 +48,16 @@ function createProject(
     throw new Error(`assets.directory is not a directory: ${assetDirectory}`);
   }
   const { bindings } = settings.durable_objects;
+  const envNames = [
+    ...bindings.map(({ name }) => name),
+    ...Object.keys(settings.vars),
+    ...Object.keys(unsupportedSettingsByBinding),
+    settings.assets?.binding,
+  ];
+  const repeatedName = envNames.find((name, index) => envNames.indexOf(name) < index);
+  if (repeatedName !== undefined) {
+    throw new Error(`several variables or bindings have the name ${repeatedName}`);
+  }
   return {
     directory,
     mainPath: resolve(directory, settings.main),

@@ -14,6 +14,7 @@ const FILE_NAMES = ['wrangler.json', 'wrangler.jsonc', 'wrangler.toml'];
 const REDIRECT_PATH = '.wrangler/deploy/config.json';
 
 const REDIRECT_SCHEMA = z.object({ configPath: z.string() });
+const RECORD_SCHEMA = z.record(z.string(), z.unknown());
 const FILE_SCHEMA = z.looseObject({
   env: z.record(z.string(), z.looseObject({})).default({}),
   targetEnvironment: z.string().optional(),
@@ -59,6 +60,16 @@ function parseFile<Output>(path: string, schema: z.ZodType<Output>): Output {
   return validateInput(path, schema, input);
 }
 
+/** Merges key by key, so that an environment's own setting does not drop a class's type. */
+function mergeSettings(inherited: unknown, own: unknown): unknown {
+  const [left, right] = [inherited, own].map((value) => RECORD_SCHEMA.safeParse(value).data);
+  if (left === undefined || right === undefined) {
+    return own ?? inherited;
+  }
+  const keys = Object.keys({ ...left, ...right });
+  return Object.fromEntries(keys.map((key) => [key, mergeSettings(left[key], right[key])]));
+}
+
 /** An empty `name` selects the top level on purpose. */
 function readEnvironment(path: string, name: string | undefined, warn: Warn): RawSettings {
   const { env, ...topLevel } = parseFile(path, FILE_SCHEMA);
@@ -81,7 +92,8 @@ function readEnvironment(path: string, name: string | undefined, warn: Warn): Ra
     }
     return !UNINHERITED_NAMES.has(key);
   });
-  return { ...Object.fromEntries(inherited), ...overrides };
+  const tenure = mergeSettings(topLevel.tenure, overrides.tenure);
+  return { ...Object.fromEntries(inherited), ...overrides, tenure };
 }
 
 /** A generated configuration has one environment, and lacks the project's `tenure` settings. */
@@ -96,7 +108,7 @@ function readGeneratedFile(path: string, sourcePath: string | undefined, name: s
       `${path} was generated for ${target || 'the top level'}; generate it again with CLOUDFLARE_ENV=${name}`,
     );
   }
-  return { tenure: source?.env[target]?.tenure ?? source?.tenure, ...input };
+  return { tenure: mergeSettings(source?.tenure, source?.env[target]?.tenure), ...input };
 }
 
 export function readWranglerFile(

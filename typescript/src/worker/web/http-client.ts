@@ -5,7 +5,7 @@
 import * as http from 'node:http';
 import * as https from 'node:https';
 import { pipeline, type Readable, type Transform } from 'node:stream';
-import { constants, createBrotliDecompress, createUnzip } from 'node:zlib';
+import { createBrotliDecompress, createUnzip } from 'node:zlib';
 
 const MAX_HEADER_BYTES = 128 << 10;
 const SILENCE_TIMEOUT_MILLIS = 300_000;
@@ -28,13 +28,11 @@ const DEFAULT_HEADERS = {
   'user-agent': 'node',
 };
 
-/** With this, an empty body is no error. */
-const createInflater = () => createUnzip({ finishFlush: constants.Z_SYNC_FLUSH });
 const DECODERS = new Map<string | undefined, () => Transform>([
-  ['gzip', createInflater],
-  ['x-gzip', createInflater],
-  ['deflate', createInflater],
-  ['br', () => createBrotliDecompress({ finishFlush: constants.BROTLI_OPERATION_FLUSH })],
+  ['gzip', createUnzip],
+  ['x-gzip', createUnzip],
+  ['deflate', createUnzip],
+  ['br', createBrotliDecompress],
 ]);
 
 /** `headers` are in the form in which they travel, and have lower-case names. */
@@ -61,7 +59,8 @@ function describeResponse(message: http.IncomingMessage, method: string): Inboun
     values.map((value): [string, string] => [name, value]),
   );
   const createDecoder = DECODERS.get(message.headers['content-encoding']?.toLowerCase());
-  if (createDecoder === undefined || method === 'HEAD') {
+  const isEmpty = method === 'HEAD' || status === 304 || message.headers['content-length'] === '0';
+  if (createDecoder === undefined || isEmpty) {
     return { status, statusText, headers, body: message };
   }
   return {

@@ -102,10 +102,12 @@ export const failFetch: Scenario = async (_ctx, _env, origin) => {
   });
   const reading = captureError(() => stalled.text());
   controller.abort(new Error('aborted'));
-  const truncation = await captureError(async () => (await fetch(`${origin}/raw/short`)).text());
+  const isFailing = async (name: string) =>
+    (await captureError(async () => (await fetch(`${origin}/raw/${name}`)).text())) !== 'no error';
   return [
     await reading,
     await captureError(() => fetch(`${origin}/silent`, { signal: AbortSignal.timeout(20) })),
-    truncation !== 'no error',
+    await isFailing('short'),
+    await isFailing('short-gzip'),
   ];
 };

@@ -46,7 +46,7 @@ final class GenerationBucket implements Bucket {
 
   @Override
   public void get(String key, Consumer<GetResult> callback) {
-    if (key.equals(TypeRecord.KEY)) {
+    if (key.equals(TypeRecord.KEY) || key.equals(TypeRecord.WITNESS_KEY)) {
       backup.get(key, callback);
       return;
     }

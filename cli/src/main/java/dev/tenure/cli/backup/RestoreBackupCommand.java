@@ -6,6 +6,7 @@ import dev.tenure.cli.backup.RecoveryBatch.RecoveredObject;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.ObjectIdConverter;
 import dev.tenure.cli.common.Output;
+import dev.tenure.cli.common.TypeRecords;
 import dev.tenure.cli.scan.ObjectScan;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Sha256;
@@ -160,6 +161,7 @@ public final class RestoreBackupCommand implements Callable<Integer> {
       throw new OperatorException("--bucket: " + target + " holds no cluster");
     }
     BackupDescriptor descriptor = BackupDescriptor.readCompletedOrCopy(backup, generation);
+    TypeRecords.addIdSchemes(target, backup, ids.stream().map(ObjectId::type).toList());
     target.selectObjects(ids);
     var batch =
         new RecoveryBatch(

@@ -19,6 +19,16 @@ final class ScriptMessages {
       TrustedProxies.Client client, HttpRequest request, String path, String query, byte[] body) {
     List<Map.Entry<String, String>> headers = ObjectRequest.listHeaders(request);
     headers.removeIf(header -> header.getKey().equals(CLIENT_ADDRESS_HEADER));
+    // Cloudflare's programs trust these, because its edge replaces what a client has sent.
+    headers.replaceAll(
+        header ->
+            switch (header.getKey()) {
+              case "tenure-client-address", "x-real-ip" ->
+                  Map.entry(header.getKey(), client.address());
+              case "x-forwarded-proto" ->
+                  Map.entry(header.getKey(), client.isTls() ? "https" : "http");
+              default -> header;
+            });
     headers.add(Map.entry(CLIENT_ADDRESS_HEADER, client.address()));
     return new ScriptRequest(
         request.method().name(),

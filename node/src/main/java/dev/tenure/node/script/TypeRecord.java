@@ -26,6 +26,10 @@ public record TypeRecord(
     SortedSet<String> storedTypes,
     List<SortedSet<String>> acceptedTypeSets) {
   public static final String KEY = "types.json";
+
+  /** Holds the same record, because a missing one would change the ids of every type. */
+  public static final String WITNESS_KEY = "types-witness.json";
+
   public static final TypeRecord EMPTY =
       new TypeRecord(0, new TreeMap<>(), new TreeSet<>(), List.of());
 

@@ -14,6 +14,7 @@ import dev.tenure.wire.MalformedDataException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -26,11 +27,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the cluster's {@link TypeRecord} for a starting node: in the bucket from format 6 on, and
- * in a copy on the node's disk, which serves until then and if the bucket has lost the key.
+ * Keeps the cluster's {@link TypeRecord} for a starting node: in two keys of the bucket from format
+ * 6 on, and in a copy on the node's disk, which serves until then and if both are lost.
  *
  * <p>Invariant: a type's scheme is stored before any of its code runs. A start with the same types
- * makes one GET. Thread: the one that starts the node; it blocks while the bucket is unavailable.
+ * makes two GETs. Thread: the one that starts the node; it blocks while the bucket is unavailable.
  */
 public final class TypeRegistry {
   private static final Logger LOG = LoggerFactory.getLogger(TypeRegistry.class);
@@ -40,6 +41,7 @@ public final class TypeRegistry {
   private final Path copyPath;
   private TypeRecord copy;
   private Bucket.@Nullable Found stored;
+  private Bucket.@Nullable Found witness;
   private boolean isFormatEnabled;
 
   /** {@code scheduler} is the loop of {@code bucket}. */
@@ -55,7 +57,16 @@ public final class TypeRegistry {
    * the bundle must not run on this cluster.
    */
   Map<String, IdScheme> assignIdSchemes(Bundle bundle) {
+    // In this order, a concurrent first node's witness is not taken for that of a lost record.
+    witness = readKey(TypeRecord.WITNESS_KEY).orElse(null);
     stored = readKey(TypeRecord.KEY).orElse(null);
+    if (stored == null && witness != null) {
+      LOG.warn(
+          "The bucket has lost {}, which is restored from {}",
+          TypeRecord.KEY,
+          TypeRecord.WITNESS_KEY);
+      stored = writeKey(TypeRecord.KEY, null, witness.body());
+    }
     isFormatEnabled =
         stored != null
             || readKey(ClusterIdentity.KEY)
@@ -71,6 +82,7 @@ public final class TypeRegistry {
         updateRecord(
             current -> {
               current.checkApplication(code);
+              checkSchemes(current, code);
               IdScheme defaultScheme =
                   (hasUnrecordedTypes && stored == null) || !bundle.hasIdSchemes()
                       ? IdScheme.SHARED
@@ -89,6 +101,43 @@ public final class TypeRegistry {
   /** Call it once {@code code} has loaded, so that a failed start leaves no stored type. */
   void recordApplication(Bundle.Code code) {
     updateRecord(current -> current.withApplication(code));
+    Bucket.Found record = stored;
+    if (record != null && (witness == null || !Arrays.equals(witness.body(), record.body()))) {
+      witness = writeKey(TypeRecord.WITNESS_KEY, witness, record.body());
+    }
+  }
+
+  /** Only the configuration changes a scheme, because that invalidates the stored strings. */
+  private void checkSchemes(TypeRecord current, Bundle.Code code) {
+    for (String type : code.getTypeNames()) {
+      IdScheme recorded = current.idSchemes().get(type);
+      IdScheme configured = code.idSchemes().get(type);
+      IdScheme previous = copy.idSchemes().get(type);
+      if (recorded != null && configured != null && configured != recorded) {
+        LOG.warn(
+            "Changing the ids of the type {} from {} to {}, which invalidates stored id strings; only setting tenure.classes.CLASS.ids again changes them back",
+            type,
+            recorded,
+            configured);
+      } else if (recorded != null
+          && configured == null
+          && previous != null
+          && previous != recorded) {
+        throw new IllegalArgumentException(
+            "the type %s had %s ids on this node, but %s says %s; set tenure.classes.CLASS.ids to the right value"
+                .formatted(type, previous, TypeRecord.KEY, recorded));
+      }
+    }
+  }
+
+  /** Returns what the key holds afterwards, which may be another writer's body. */
+  private Bucket.Found writeKey(String key, Bucket.@Nullable Found previous, byte[] body) {
+    String etag = previous == null ? null : previous.etag();
+    return switch (this.<ConditionalWriter.Outcome>await(
+        callback -> new ConditionalWriter(bucket).write(key, etag, body, callback))) {
+      case ConditionalWriter.Applied(String newEtag) -> new Bucket.Found(body, newEtag);
+      case ConditionalWriter.Superseded(Bucket.Found found) -> found;
+    };
   }
 
   private TypeRecord updateRecord(UnaryOperator<TypeRecord> update) {
@@ -98,16 +147,9 @@ public final class TypeRegistry {
       TypeRecord next = update.apply(current);
       if (isFormatEnabled && (previous == null || !next.equals(current))) {
         byte[] body = next.encodeNextRevision();
-        String etag = previous == null ? null : previous.etag();
-        switch (this.<ConditionalWriter.Outcome>await(
-            callback ->
-                new ConditionalWriter(bucket).write(TypeRecord.KEY, etag, body, callback))) {
-          case ConditionalWriter.Applied(String newEtag) ->
-              stored = new Bucket.Found(body, newEtag);
-          case ConditionalWriter.Superseded(Bucket.Found found) -> {
-            stored = found;
-            continue;
-          }
+        stored = writeKey(TypeRecord.KEY, previous, body);
+        if (!Arrays.equals(stored.body(), body)) {
+          continue;
         }
       }
       writeCopy(next);

@@ -8,6 +8,7 @@ import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
 import dev.tenure.harness.cluster.LoopbackHttp;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -153,6 +154,42 @@ class StoredTypesTest {
       assertThat(fetchText("/Room/id")).isEqualTo(id);
       assertThat(fetchText("/Room/count")).isEqualTo("2");
     }
+  }
+
+  @Test
+  void idsSurviveALostRecordAndALostDisk() throws IOException {
+    restartNode();
+    String id = fetchText("/Room/id");
+    assertThat(node.terminate()).isZero();
+    node.wipeDisk();
+    URI record =
+        cluster
+            .getEmulator()
+            .getEndpoint()
+            .resolve("/tenure/" + LocalCluster.KEY_PREFIX + "types.json");
+    assertThat(LoopbackHttp.send("DELETE", record, "").statusCode()).isEqualTo(204);
+
+    restartNode();
+
+    assertThat(fetchText("/Room/id")).isEqualTo(id);
+    assertThat(node.readLog()).contains("The bucket has lost types.json");
+  }
+
+  @Test
+  void refusesToRecoverAnObjectWithOtherIds() throws IOException {
+    restartNode("--max-format=5");
+    assertThat(fetchText("/Room/count")).isEqualTo("1");
+    String backup = "--backup-bucket=s3://tenure/backup";
+    cluster.runBucketCommand("backup", backup).requireSuccess();
+    node.kill();
+    node.wipeDisk();
+    String bucket = "--bucket=s3://tenure/staging";
+    restartNode(bucket);
+    String endpoint = "--endpoint=" + cluster.getEmulator().getEndpoint();
+
+    assertThat(
+            cluster.runCommand("restore-backup", "room/a", backup, bucket, endpoint).errorOutput())
+        .contains("set tenure.classes.CLASS.ids to \"shared\"");
   }
 
   private CommandResult buildBundle(String tenureSettings, String... classNames)
