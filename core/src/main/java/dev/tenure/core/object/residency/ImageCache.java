@@ -124,6 +124,10 @@ public final class ImageCache implements HeadContext.Images {
 
   private final WriteQueue evictionQueue;
   private final WriteQueue refreshQueue;
+
+  /** The images of released objects share the evictions' rate, but no eviction waits for them. */
+  private final TaskLimiter releaseLimiter = new TaskLimiter(1);
+
   private final Pending<Boolean> isIndexLoaded = new Pending<>();
 
   /** The objects whose image was written or removed while the index loads; null afterwards. */
@@ -295,6 +299,7 @@ public final class ImageCache implements HeadContext.Images {
     }
     var write = new ImageWrite(evictionQueue, history.objectKey(), state, () -> {});
     if (write.reservation.tryGrowTo(state.getHeapBytes())) {
+      write.limiter = releaseLimiter;
       write.start(history, state);
     }
   }
@@ -565,6 +570,7 @@ public final class ImageCache implements HeadContext.Images {
         new Reservation(node.memory().getBudget(), MemoryPurpose.IMAGE);
     private final long stateBytes;
     private final Runnable onFinished;
+    private TaskLimiter limiter;
     private boolean isOnlyCopy;
 
     /** Whether the image is removed once it is stored, and possibly pinned. */
@@ -576,6 +582,7 @@ public final class ImageCache implements HeadContext.Images {
     /** {@code onFinished} runs before a stored image can be evicted, and also after a failure. */
     ImageWrite(WriteQueue queue, ObjectKey objectKey, StateSnapshot state, Runnable onFinished) {
       this.queue = queue;
+      this.limiter = queue.limiter;
       this.stateBytes = state.getByteSize();
       this.onFinished = onFinished;
       long nowMillis = Math.max(0, node.scheduler().getWallMillis());
@@ -592,7 +599,7 @@ public final class ImageCache implements HeadContext.Images {
               () -> SnapshotEncoder.createFull(state, storedSequence, partBytes),
               created -> {
                 encoder = isCancelled() ? null : created;
-                queue.limiter.submit(this::encodeNextPart);
+                limiter.submit(this::encodeNextPart);
               });
     }
 
