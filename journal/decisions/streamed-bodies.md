@@ -29,7 +29,7 @@ A WebSocket from an entry or an object to an object is one call with two streams
 ### The worker's own `Request` and `Response`
 
 Node's classes do not tell whether a body is complete, and build a stream and a signal in every constructor. The worker's own classes keep bytes and
-header pairs until the program asks for more. `streams.test.ts` compares 21 cases with workerd.
+header pairs until the program asks for more. `streams.test.ts` compares 25 cases with workerd.
 
 ## Wrong guesses
 
@@ -81,5 +81,7 @@ One worker against a stand-in for its node, with 16 writes through `stub.fetch` 
 - `FixedLengthStream` and `IdentityTransformStream` have no BYOB reader.
 - The shipped balancer files close a stream that is silent for 45 s.
 - The random simulation's workload has no streams; `StreamedBodyTest` has its own faults.
+- A stream that an object has opened itself counts as I/O, so it keeps the object for only 70 s after its last event.
+- A stub's response has no `statusText`, and the headers of a received message are mutable.
 - A drain fails an object's streams at once. It could move such objects last.
-- A live deploy of Java code has to emit `OpenResponses.INSTANCE_LOSS`.
+- A live deploy of Java code has to emit `Effect.InstanceLoss`.

@@ -73,19 +73,19 @@ class Caller {
     const request = new Request(input, init);
     const signal = findSignal(request);
     const first = encodeRequest(request);
-    const decoded = this.#decodeResponse(await this.#sendRequest(first, signal));
+    const decoded = this.#decodeResponse(await this.#sendRequest(first, signal), request.method);
     const response = decoded instanceof Promise ? await decoded : decoded;
     if (request.redirect === 'manual' || response.status < FIRST_REDIRECT_STATUS) {
       setResponseUrl(response, request.url, false);
       return response;
     }
     return followRedirects(request.redirect, await first, response, (next) =>
-      this.#sendRequest(next, signal).then((answer) => this.#decodeResponse(answer)),
+      this.#sendRequest(next, signal).then((answer) => this.#decodeResponse(answer, next.method)),
     );
   }
 
-  #decodeResponse(response: BufferedResponse): Response | Promise<Response> {
-    return decodeResponse(response, (state, token) =>
+  #decodeResponse(response: BufferedResponse, method: string): Response | Promise<Response> {
+    return decodeResponse(response, method, (state, token) =>
       connectSocket(state, token, (request) => this.#sendRequest(request)),
     );
   }

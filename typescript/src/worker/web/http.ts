@@ -54,6 +54,8 @@ export class MessageParts {
 }
 
 export let getParts: (message: Body) => MessageParts;
+/** Unlike `instanceof`, it is false for a proxy, which has no private members. */
+let isMessage: (value: unknown) => value is Body;
 
 /** What requests and responses share. */
 class Body {
@@ -61,6 +63,7 @@ class Body {
 
   static {
     getParts = (message) => message.#parts;
+    isMessage = (value): value is Body => typeof value === 'object' && !!value && #parts in value;
   }
 
   constructor(parts: MessageParts) {
@@ -119,7 +122,11 @@ class Body {
 
 /** Another request or response as `init` passes its headers on without building them. */
 function copyHeaders(init: { headers?: HeadersInit } | undefined): HeaderState {
-  return init instanceof Body ? getParts(init).headers.clone() : HeaderState.from(init?.headers);
+  return isMessage(init) ? getParts(init).headers.clone() : HeaderState.from(init?.headers);
+}
+
+function isRequest(value: unknown): value is Request {
+  return isMessage(value) && value instanceof Request;
 }
 
 function parseUrl(input: unknown): string {
@@ -159,7 +166,11 @@ export class Request extends Body {
   }
 
   constructor(input: unknown, init?: ExtendedRequestInit | Request) {
-    const source = input instanceof Request ? input : undefined;
+    const source = isRequest(input)
+      ? input
+      : input instanceof Body && 'url' in input
+        ? new Request(input.url, input)
+        : undefined;
     const url = source ? source.#url : parseUrl(input);
     const method = init?.method === undefined ? source?.method : normalizeMethod(init.method);
     const redirect = init?.redirect ?? source?.redirect ?? 'follow';
@@ -171,7 +182,7 @@ export class Request extends Body {
     this.#url = url;
     this.#redirect = redirect;
     this.#cf = init?.cf ?? source?.cf;
-    const signal = init instanceof Request ? init.#signal : init?.signal;
+    const signal = isRequest(init) ? init.#signal : init?.signal;
     this.#signal = signal === undefined ? source && source.#signal : (signal ?? undefined);
   }
 
@@ -180,23 +191,20 @@ export class Request extends Body {
     init: ExtendedRequestInit | Request | undefined,
     method: string,
   ): MessageParts {
-    const body = init instanceof Request ? undefined : init?.body;
+    const body = isRequest(init) ? undefined : init?.body;
     if (body instanceof MessageParts) {
       return body;
     }
-    const hasOwnHeaders = init instanceof Request || init?.headers !== undefined;
+    const hasOwnHeaders = isRequest(init) || init?.headers !== undefined;
     const headers = copyHeaders(hasOwnHeaders ? init : source);
-    const inherited =
-      body !== undefined
-        ? undefined
-        : ((init instanceof Request ? getParts(init).body : undefined) ??
-          (source && getParts(source).body));
-    if ((inherited ?? body ?? null) !== null && (method === 'GET' || method === 'HEAD')) {
+    // As a member of `init`, a body is only shared, so either request can use it.
+    const shared = isRequest(init) ? getParts(init).body : undefined;
+    const inherited = body === undefined && source ? getParts(source).body : undefined;
+    if ((shared ?? inherited ?? body ?? null) !== null && (method === 'GET' || method === 'HEAD')) {
       throw new TypeError('Request with a GET or HEAD method cannot have a body.');
     }
-    return inherited
-      ? new MessageParts(headers, new BodyState(inherited.takeContent()))
-      : MessageParts.fromInit(headers, body);
+    const state = shared ?? (inherited && new BodyState(inherited.takeContent()));
+    return state ? new MessageParts(headers, state) : MessageParts.fromInit(headers, body);
   }
 
   get method(): string {
@@ -278,7 +286,7 @@ export class Response extends Body {
     this.#statusText = convertToString(init?.statusText ?? '');
     this.#webSocket = webSocket;
     this.#isEncodedManually =
-      init instanceof Response ? init.#isEncodedManually : init?.encodeBody === 'manual';
+      init && #isEncodedManually in init ? init.#isEncodedManually : init?.encodeBody === 'manual';
   }
 
   static #createParts(body: unknown, init: ResponseInit | undefined, status: number): MessageParts {
@@ -359,4 +367,10 @@ export class Response extends Body {
 
 for (const [name, { prototype }] of Object.entries({ Request, Response })) {
   Object.defineProperty(prototype, Symbol.toStringTag, { value: name, configurable: true });
+}
+// As in a class of the web's standards, `for...in` lists the members.
+for (const { prototype } of [Body, Request, Response]) {
+  for (const name of Object.getOwnPropertyNames(prototype)) {
+    Object.defineProperty(prototype, name, { enumerable: name !== 'constructor' });
+  }
 }

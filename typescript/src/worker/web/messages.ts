@@ -8,6 +8,7 @@ import { checkSize, MAX_PAYLOAD_BYTES, MAX_RESPONSE_BYTES } from '../limits.js';
 import type { BufferedRequest, BufferedResponse, StreamReference } from '../protocol.js';
 import { RefusedError } from '../refused-error.js';
 import { findCodec, type Codec } from './content-encoding.js';
+import type { HeaderPairs } from './headers.js';
 import {
   FORBIDDEN_METHOD,
   getParts,
@@ -48,9 +49,16 @@ export function decodeRequest(request: BufferedRequest): Request {
   const { method, url, headers, body, stream } = request;
   const hasBytes = method !== 'GET' && method !== 'HEAD' && body.length > 0;
   const content = stream ? new IncomingBody(stream) : hasBytes ? body : undefined;
+  const pairs: HeaderPairs =
+    stream?.length === undefined
+      ? headers
+      : [
+          ...headers.filter(([name]) => name !== 'content-length'),
+          ['content-length', String(stream.length)],
+        ];
   return new Request(url, {
     method,
-    body: MessageParts.fromEncoded(headers, content),
+    body: MessageParts.fromEncoded(pairs, content),
     redirect: 'manual',
   });
 }
@@ -58,6 +66,7 @@ export function decodeRequest(request: BufferedRequest): Request {
 /** `connect` runs if the program accepts the response's WebSocket itself. */
 export function decodeResponse(
   response: BufferedResponse,
+  method: string,
   connect: (state: SocketState, token: string) => void,
 ): Response | Promise<Response> {
   const { status, headers, body, stream, socket } = response;
@@ -69,10 +78,17 @@ export function decodeResponse(
   const create = (content: Content | undefined) =>
     new Response(MessageParts.fromEncoded(headers, content), { status, webSocket });
   const codec = findCodec(headers);
-  if (stream !== undefined) {
-    return create(new IncomingBody(stream, codec));
-  } else if (STATUSES_WITHOUT_BODY.has(status)) {
-    return create(undefined);
+  const incoming = stream && new IncomingBody(stream, codec);
+  if (method === 'HEAD' || STATUSES_WITHOUT_BODY.has(status)) {
+    incoming?.cancel();
+    const length = codec ? undefined : incoming ? stream.length : body.length || undefined;
+    const empty = create(undefined);
+    if (length !== undefined && method === 'HEAD') {
+      empty.headers.set('content-length', String(length));
+    }
+    return empty;
+  } else if (incoming) {
+    return create(incoming);
   }
   return codec && body.length > 0
     ? runGatedIo(() => codec.decode(body)).then(create)

@@ -1,4 +1,4 @@
-/** Uses `Request` and `Response` without a connection, and returns what they do as JSON. */
+/** Uses `Request` and `Response` in many ways, and returns what they do as JSON. */
 async function describeOutcome(action: () => unknown): Promise<unknown> {
   try {
     return await action();
@@ -17,7 +17,7 @@ function createStream(...chunks: unknown[]): ReadableStream {
   });
 }
 
-const CASES: Record<string, () => unknown> = {
+const CASES: Record<string, (stub: Fetcher) => unknown> = {
   request: () => {
     const { method, url, headers, redirect, bodyUsed, signal } = createPost();
     return [method, url, [...headers], redirect, bodyUsed, signal.aborted];
@@ -39,8 +39,9 @@ const CASES: Record<string, () => unknown> = {
     return [copy.method, copy.headers.get('a'), copy.headers.has('x-name'), await copy.text()];
   },
   requestAsInit: async () => {
-    const copy = new Request('http://other/', createPost());
-    return [copy.url, copy.method, copy.headers.get('x-name'), await copy.text()];
+    const request = createPost();
+    const copy = new Request('http://other/', request);
+    return [request.bodyUsed, copy.url, copy.method, copy.headers.get('x-name'), await copy.text()];
   },
   clone: async () => {
     const request = createPost(createStream(Uint8Array.of(97), Uint8Array.of(98)));
@@ -83,6 +84,29 @@ const CASES: Record<string, () => unknown> = {
     const { status, statusText, ok, headers } = outer;
     return [status, statusText, ok, [...headers], await outer.json(), inner.bodyUsed];
   },
+  proxyAsInit: async () => {
+    const proxy = new Proxy(new Response('a', { status: 201 }), {
+      get: (target, name): unknown => Reflect.get(target, name),
+    });
+    const copy = new Response(proxy.body, proxy);
+    return [copy.status, await copy.text()];
+  },
+  enumeration: () => {
+    const names = [];
+    for (const name in createPost()) {
+      names.push(name);
+    }
+    return names.filter((name) => ['url', 'headers', 'constructor'].includes(name)).sort();
+  },
+  stubHead: async (stub) => {
+    const response = await stub.fetch('http://peer/download?count=5', { method: 'HEAD' });
+    return [response.body, await response.text()];
+  },
+  stubFixedLength: async (stub) => {
+    const { readable, writable } = new FixedLengthStream(1);
+    void createStream(Uint8Array.of(0)).pipeTo(writable);
+    return (await stub.fetch('http://peer/length', { method: 'POST', body: readable })).text();
+  },
   invalidStatus: () => new Response(null, { status: 99 }),
   bodyWithoutContent: () => new Response('text', { status: 204 }),
   redirect: () => [...Response.redirect('http://host', 307).headers],
@@ -95,10 +119,10 @@ const CASES: Record<string, () => unknown> = {
   },
 };
 
-export async function describeClasses(): Promise<Record<string, unknown>> {
+export async function describeClasses(stub: Fetcher): Promise<Record<string, unknown>> {
   const outcomes: Record<string, unknown> = {};
   for (const [name, action] of Object.entries(CASES)) {
-    outcomes[name] = await describeOutcome(action);
+    outcomes[name] = await describeOutcome(() => action(stub));
   }
   return outcomes;
 }

@@ -133,7 +133,7 @@ export default {
     const stub = env.PEER.getByName(name);
     switch (route) {
       case 'classes':
-        return Response.json(await describeClasses());
+        return Response.json(await describeClasses(stub));
       case 'counts':
         return Response.json(await stub.getCounts());
       case 'entry':

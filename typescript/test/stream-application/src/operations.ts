@@ -81,6 +81,9 @@ export async function serveOperation(request: Request, observer: Observer): Prom
     }
     case 'upload':
       return Response.json(await checkPattern(body, observer));
+    case 'length':
+      await request.arrayBuffer();
+      return new Response(request.headers.get('content-length'));
     case 'whole':
       return Response.json((await request.arrayBuffer()).byteLength);
     case 'echo':

@@ -31,7 +31,7 @@ class CallFailureTest {
       if (request.path().equals("/refuse")) {
         throw new RefusedException(409, "title_taken", "choose another title");
       }
-      return Response.of(409, "application/problem+json", new byte[0]);
+      return Response.of(409, "application/problem+json", request.body());
     }
   }
 

@@ -14,7 +14,6 @@ import dev.tenure.core.object.turn.HttpWork;
 import dev.tenure.core.object.turn.MemoryWait;
 import dev.tenure.core.object.turn.ObjectRuntime;
 import dev.tenure.core.object.turn.ObjectTurn;
-import dev.tenure.core.object.turn.OpenResponses;
 import dev.tenure.core.object.turn.Refusal;
 import dev.tenure.core.object.turn.ScriptObject;
 import dev.tenure.core.object.turn.TurnOutput;
@@ -285,7 +284,7 @@ final class TurnSequencer implements ObjectTurn.Listener {
     if (script != null) {
       script.failInstance(refusal.error().message());
     } else if (actor.hasOpenResponses() || !actor.getGate().isEmpty()) {
-      actor.submitOutput(OpenResponses.INSTANCE_LOSS);
+      actor.submitOutput(new Effect.InstanceLoss());
     }
     singleStepTurnsLeft = abandoned.getSuspectStepCount();
     abandoned.dropRuntime();

@@ -42,6 +42,14 @@ public interface Effect {
     }
   }
 
+  /** Fails the streamed responses of an instance that has been discarded, after its last output. */
+  record InstanceLoss() implements Effect {
+    @Override
+    public void release(ActorHandle actor) {
+      actor.getOpenResponses().failAll("the object's instance was discarded");
+    }
+  }
+
   /** Sends one frame to one session. */
   record Frame(Session session, ServerFrame frame, int payloadBytes) implements Effect {
     @Override

@@ -192,15 +192,15 @@ public final class HandlerContext implements ObjectContext {
 
   @Override
   public RequestBody getRequestBody() {
-    return runtime.getTransaction().getRequestScope().getBody();
+    return runtime
+        .getTransaction()
+        .getRequestScope()
+        .getBody(request -> new HostedRequestBody(runtime, request));
   }
 
   @Override
   public ResponseStream streamResponse() {
-    return runtime
-        .getTransaction()
-        .getRequestScope()
-        .createResponseStream(BodyStream.UNKNOWN_LENGTH);
+    return createResponseStream(BodyStream.UNKNOWN_LENGTH);
   }
 
   @Override
@@ -208,7 +208,7 @@ public final class HandlerContext implements ObjectContext {
     if (length < 0) {
       throw new IllegalArgumentException("length must be >= 0, got " + length);
     }
-    return runtime.getTransaction().getRequestScope().createResponseStream(length);
+    return createResponseStream(length);
   }
 
   @Override
@@ -240,6 +240,13 @@ public final class HandlerContext implements ObjectContext {
 
   ObjectRuntime getRuntime() {
     return runtime;
+  }
+
+  private ResponseStream createResponseStream(long length) {
+    var created = new HostedResponseStream(runtime, length);
+    runtime.getTransaction().getRequestScope().setHandlerStream(created.getStream());
+    runtime.getInstanceHolder().getGeneration().hasStreamedResponses = true;
+    return created;
   }
 
   private List<Connection> findConnections(@Nullable String tag) {

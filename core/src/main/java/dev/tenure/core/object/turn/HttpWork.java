@@ -152,7 +152,7 @@ public record HttpWork(
     boolean requiresWrite =
         key != null && !hasApplied && !runtime.getHostTableLimit().admitsEntryWithoutWrite();
     HandlerTransaction transaction = runtime.begin(http.principal(), http.isReadOnly());
-    var scope = new RequestScope(runtime, http);
+    var scope = new RequestScope(http);
     transaction.setRequestScope(scope);
     var responses = new Response[1];
     Refusal refusal =

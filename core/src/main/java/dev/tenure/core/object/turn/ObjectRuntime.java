@@ -320,7 +320,7 @@ public final class ObjectRuntime {
 
   void discardInstance(String cause) {
     if (instanceHolder.getGeneration().hasStreamedResponses) {
-      emit(OpenResponses.INSTANCE_LOSS);
+      emit(new Effect.InstanceLoss());
     }
     reportDroppedContinuations(instanceHolder.discard(), cause);
   }

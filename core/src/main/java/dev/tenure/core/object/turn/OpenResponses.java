@@ -13,10 +13,6 @@ import java.util.Set;
  * <p>Thread: the shard.
  */
 public final class OpenResponses {
-  /** Follows the last output of an instance that has been discarded. */
-  public static final Effect INSTANCE_LOSS =
-      actor -> actor.getOpenResponses().failAll("the object's instance was discarded");
-
   private final Scheduler scheduler;
   private final Set<BodyStream> streams = new LinkedHashSet<>();
 

@@ -2,10 +2,10 @@ package dev.tenure.core.object.turn;
 
 import dev.tenure.api.RequestBody;
 import dev.tenure.api.Response;
-import dev.tenure.api.ResponseStream;
 import dev.tenure.core.session.endpoint.BodyStream;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.wire.ErrorCode;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: a turn.
  */
 final class RequestScope {
-  private final ObjectRuntime runtime;
   private final Invocation.Http request;
   private boolean isFirstHandler;
   private @Nullable RequestBody body;
@@ -23,8 +22,7 @@ final class RequestScope {
   /** A script's stream belongs to its commit, which may be applied again. */
   private boolean ownsResponseStream;
 
-  RequestScope(ObjectRuntime runtime, Invocation.Http request) {
-    this.runtime = runtime;
+  RequestScope(Invocation.Http request) {
     this.request = request;
   }
 
@@ -33,17 +31,18 @@ final class RequestScope {
     isFirstHandler = true;
   }
 
-  RequestBody getBody() {
+  RequestBody getBody(Function<Invocation.Http, RequestBody> factory) {
     if (!isFirstHandler) {
       throw new IllegalStateException("getRequestBody is called outside onRequest");
     }
     if (body == null) {
-      body = new HostedRequestBody(runtime, request);
+      body = factory.apply(request);
     }
     return body;
   }
 
-  ResponseStream createResponseStream(long length) {
+  /** Makes {@code stream} the body of the response, or throws if that cannot have one. */
+  void setHandlerStream(BodyStream stream) {
     if (responseStream != null) {
       throw new IllegalStateException("streamResponse is called twice for one request");
     } else if (!request.acceptsStream()) {
@@ -54,11 +53,8 @@ final class RequestScope {
           ErrorCode.BAD_REQUEST,
           "this response is streamed, so it cannot be stored for an Idempotency-Key");
     }
-    var created = new HostedResponseStream(runtime, length);
-    responseStream = created.getStream();
+    responseStream = stream;
     ownsResponseStream = true;
-    runtime.getInstanceHolder().getGeneration().hasStreamedResponses = true;
-    return created;
   }
 
   void setScriptStream(@Nullable BodyStream stream) {
