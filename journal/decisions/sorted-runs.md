@@ -70,16 +70,20 @@ make it longer. It asks every run for its directory and an index, which is most 
 
 The differences are small, so the first design's values stay. Blocks of 4, 16 and 64 KiB stored 1.20, 1.10 and 1.08 bytes for each written one, and a cold read took 205, 151 and 158 KB.
 
-**Speed.** `bin/jmh RunBenchmark`, for one entry of 200 bytes in four local runs. It is one fork on a loaded machine, with errors as large as the values.
+**Speed.** `bin/jmh RunBenchmark`, for one entry of 200 bytes in four local runs: the range of three runs on an idle machine with 32 cores.
 
-| | ns | Limit: zstd alone |
+| | ns | Limit |
 |---|---|---|
-| A merge | 1,309 | 1,019 |
-| A scan | 466 | 270 |
-| A key from the cache; from a local block | 6,900; 28,600 | |
-| A small board's write: layered; `ObjectState` | 460; 346 | |
+| A merge | 1,130 to 1,196 | 700 to 720 for zstd alone |
+| A scan, with a copy of each entry | 417 to 457 | 160 for zstd alone |
+| A key from the cache, with a new session and the check of its value | 3,900 to 4,500 | |
+| The same from a local block | 18,900 to 20,200 | 11,500 to decompress it |
+| A small board's write | 246 to 265 | 261 to 266 in `ObjectState`, which also builds its record |
 
-In the runs above at 3 GB, a merge's step took 0.34 to 0.44 ms of CPU at the median, 0.76 to 0.89 ms at p99, and at most 23 ms.
+A merge is within twice its limit. A scan is not, and has not been profiled. In a cached read, the searches of the blocks take the most time. A new session opens a cursor for every layer, so a turn should keep one reader.
+
+In `RunCost` at 500 MB, merges wrote 107 to 146 MB/s. Their steps took 0.31 to 0.32 ms of CPU at the median, **1.1 to 1.5 ms at p99, and up to 26 ms.** At 3 GB, on a loaded machine, p99 was 0.8 to 0.9 ms.
+The cause of the longest is not known. `CompactionJob` runs them in the background, so none delays a loop.
 
 ## The two new rules
 
