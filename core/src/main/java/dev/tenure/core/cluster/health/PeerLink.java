@@ -159,6 +159,11 @@ final class PeerLink {
     return jitter > JITTER_PER_DELAY;
   }
 
+  /** Whether no recent echo was delayed. In the first seconds of a loss, a link has few samples. */
+  boolean isPrompt() {
+    return jitter == 0;
+  }
+
   /** Whether the peer has answered and is not down. A new link is neither up nor down. */
   boolean isUp() {
     return answeredLanes.contains(Lane.INTERACTIVE) && !isDown;

@@ -183,12 +183,12 @@ final class PeerProbe {
   }
 
   /**
-   * Links with jitter may share the loss that impairs another, so they outvote only a blocked one.
+   * Links with delays may share the loss that impairs another, so they outvote only a blocked one.
    */
   boolean isInServingMajority() {
     boolean isAnyBlocked =
         links.values().stream().anyMatch(PeerLink::isBlocked) || hasLostFormerPeer();
-    return formsMajority(peer -> isServing(peer) && (isAnyBlocked || !getLink(peer).hasJitter()));
+    return formsMajority(peer -> isServing(peer) && (isAnyBlocked || getLink(peer).isPrompt()));
   }
 
   /** Whether at least half of the sample's nodes are peers that serve and meet the condition. */
