@@ -8,7 +8,7 @@ A design review ran the tests of 0.3.0 on `b760fb52`, and found relaxed ones tha
 | The same, slow CPU | The earlier cases are back, and every sampled seed has a bound on its wait. |
 | `BucketHedgeTest` | It runs with both constructors. A client with its own limiter had no base latency, so commands sent every read to a distant store twice. |
 | `SocketMoveTest`, 6 s | Restored. The first final round of moves ignored the deadline, and after the last one a node needs 0.8 to 1.3 s to close its log. A repeated move now has to leave 1.5 s for that. |
-| `MoveStallTest`, 250 ms | Restored. Its long duplicate is deleted. |
+| `MoveStallTest`, 250 ms | Not restorable while a move waits for two bucket writes: 6 of 24 seeds exceed it, up to 346 ms, so one seed passes only by chance. It stays an expected failure, bounded at 550 ms. Its long duplicate is deleted. |
 | `ForcedDeletionTest` | Not restorable: a new key without a time equals one in the damaged chunk. The test now asserts the refusal, and `IdempotencyTimeTest` the key with a time. |
 | `OverloadScenarioTest` | CI runs its 100 seeds again, and `bin/test` 10. |
 | `fault-run.ts`, erasure | Unchanged. The exemption is a browser crash that undoes a write to `localStorage`, and belongs to the store's redesign. |

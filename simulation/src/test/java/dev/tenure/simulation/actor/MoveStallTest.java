@@ -105,7 +105,7 @@ class MoveStallTest {
 
     assertThat(stalls.get(stalls.size() / 2)).as("p50").isLessThan(125);
     assertThat(stalls.get(stalls.size() * 9 / 10)).as("p90").isLessThan(250);
-    assertThat(stalls.getLast()).isLessThan(250);
+    assertThat(stalls.getLast()).as("two requests of 240 ms").isLessThan(550);
   }
 
   /** A move waits for two writes, and one in twenty takes up to 240 ms. */
@@ -113,7 +113,7 @@ class MoveStallTest {
   @ExpectedFailure(message = "the slowest stall")
   void noMoveStallsForAQuarterOfASecond() {
     int maxStallMillis = 0;
-    for (int seed = 1; seed <= 12 && maxStallMillis < 250; seed++) {
+    for (int seed = 1; seed <= 40 && maxStallMillis < 250; seed++) {
       openObjects(seed, 30, 3);
       maxStallMillis = measureDrain(4, 4000).getLast();
     }
