@@ -170,7 +170,13 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
             copies,
             new Follower(context, copies),
             recovery,
-            new HealthMonitor(context, membership, leases, detector, recovery::handleResignation),
+            new HealthMonitor(
+                context,
+                membership,
+                leases,
+                detector,
+                recovery::handleResignation,
+                recovery::handleUnheardOwner),
             guard,
             formatGate);
     formatGate.schedulePoll();

@@ -1,6 +1,7 @@
 package dev.tenure.simulation;
 
 import static dev.tenure.testing.ExpectedFailure.KNOWN_BOUND;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
@@ -16,7 +17,9 @@ import dev.tenure.simulation.port.World;
 import dev.tenure.simulation.workload.Ledger;
 import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -97,6 +100,28 @@ class PartialFailureScenarioTest {
     assertThatAllAreServed(
         LongStream.range(SEED, SEED + 36 / nodeCount)
             .mapToObj(seed -> runPartialFault(LastingFault.LARGE_FRAMES_LOST, nodeCount, seed)));
+  }
+
+  @Test
+  void recoversAtOnceTheLogOfAnOwnerThatCannotReportItsResignation() {
+    var cluster = SimulatedCluster.startNodes(3, SEED);
+    SimulatedNode node = cluster.getNodes().getFirst();
+    var writers = new Writers(cluster);
+    World world = cluster.getFleet().getWorld();
+    Map<String, Long> firstNanosByEvent = new HashMap<>();
+    node.setEventListener(
+        event -> firstNanosByEvent.putIfAbsent("owner " + event, world.getNowNanos()));
+    for (SimulatedNode other : cluster.getNodesExcept(node)) {
+      other.setEventListener(event -> firstNanosByEvent.putIfAbsent(event, world.getNowNanos()));
+    }
+
+    LastingFault.LARGE_FRAMES_LOST.start(cluster.getFleet(), node);
+    writers.writeFor(Duration.ofSeconds(6));
+
+    long delayNanos =
+        requireNonNull(firstNanosByEvent.get("recovery_started"))
+            - requireNonNull(firstNanosByEvent.get("owner incarnation_resigned"));
+    assertThat(Duration.ofNanos(delayNanos)).isLessThan(Duration.ofMillis(700));
   }
 
   @ParameterizedTest

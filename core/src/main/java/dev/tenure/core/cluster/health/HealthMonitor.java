@@ -66,6 +66,7 @@ public final class HealthMonitor {
   private final BucketFaultLocator bucket;
   private final MajorityBeacon beacon;
   private final Consumer<Member> onPeerResigned;
+  private final Consumer<Member> onPeerUnheard;
   private @Nullable Impairment impairment;
   private @Nullable IncarnationId resigned;
   private long tickCount;
@@ -85,16 +86,21 @@ public final class HealthMonitor {
   private boolean hasReachedPeer;
   private boolean isReportUrgent;
 
-  /** {@code onPeerResigned} gets, repeatedly, each incarnation whose owner asks for revocation. */
+  /**
+   * {@code onPeerResigned} gets, repeatedly, each incarnation whose owner asks for revocation, and
+   * {@code onPeerUnheard} one whose owner runs but could not ask.
+   */
   public HealthMonitor(
       ClusterContext context,
       Membership membership,
       LeaseDirectory leases,
       FailureDetector detector,
-      Consumer<Member> onPeerResigned) {
+      Consumer<Member> onPeerResigned,
+      Consumer<Member> onPeerUnheard) {
     this.context = context;
     this.leases = leases;
     this.onPeerResigned = onPeerResigned;
+    this.onPeerUnheard = onPeerUnheard;
     this.peers =
         new PeerProbe(context, membership, detector, this::createReport, this::handleReport);
     this.bucket = new BucketFaultLocator(context);
@@ -159,7 +165,10 @@ public final class HealthMonitor {
     peers
         .findUnheardMember()
         .ifPresent(
-            member -> leases.readIfOlderThan(member.incarnation(), 2 * ClusterContext.TICK_NANOS));
+            member -> {
+              onPeerUnheard.accept(member);
+              leases.readIfOlderThan(member.incarnation(), 2 * ClusterContext.TICK_NANOS);
+            });
     minorityTicks = peers.isInMinority() ? minorityTicks + 1 : 0;
     disconnectedTicks = peers.isDisconnected() ? disconnectedTicks + 1 : 0;
     beacon.tick(selectBeaconRole());

@@ -102,6 +102,13 @@ public final class RecoveryCoordinator {
     }
   }
 
+  /** Records that the owner's heartbeats arrive, but not its messages. */
+  public void handleUnheardOwner(Member member) {
+    TrackedLog log = trackMember(member);
+    log.keepTracking(10 * ClusterContext.TICK_NANOS);
+    log.handleUnheardOwner();
+  }
+
   /** Whether a log other than this node's current one depends on its disk. */
   public boolean isDiskNeeded() {
     return listForeignCopies().stream().anyMatch(copy -> track(copy.getIncarnation()).needsDisk());

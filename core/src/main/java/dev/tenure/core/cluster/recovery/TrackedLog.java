@@ -88,6 +88,10 @@ final class TrackedLog {
     }
   }
 
+  void handleUnheardOwner() {
+    election.recordUnheardOwner();
+  }
+
   @Nullable Revoker getRevoker() {
     return revoker;
   }

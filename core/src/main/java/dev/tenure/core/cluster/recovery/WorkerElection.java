@@ -55,6 +55,7 @@ final class WorkerElection {
   private @Nullable Report lastReceived;
   private @Nullable Report lastSent;
   private int recoveryReportCount;
+  private @Nullable Long ownerUnheardNanos;
 
   WorkerElection(RecoveryContext context) {
     this.context = context;
@@ -108,6 +109,10 @@ final class WorkerElection {
     lastReceived = new Report(lease.isClosed(), cluster.getNowNanos());
   }
 
+  void recordUnheardOwner() {
+    ownerUnheardNanos = cluster.getNowNanos();
+  }
+
   boolean isRecoveryReported() {
     return lastReceived != null
         && !lastReceived.isClosed()
@@ -128,13 +133,23 @@ final class WorkerElection {
     boolean isWriter = lease.writerId().equals(local.processId());
     Rank rank = getRank(local, lease);
     if (lease.state() == Lease.State.REVOKED) {
-      return isWriter || rank == Rank.OWNER_DISK;
+      return isWriter || rank == Rank.OWNER_DISK || replacesUnheardOwner(lease);
     } else if (lease.state() == Lease.State.DRAINED) {
       return isWriter;
     }
     return (isWriter || rank != Rank.NO_COPY)
         && streamMembers()
             .noneMatch(peer -> getRank(peer, lease) != Rank.NO_COPY && isOutrankedBy(peer, lease));
+  }
+
+  /** An owner that reaches no peer revokes its own lease, and then cannot seal their copies. */
+  private boolean replacesUnheardOwner(Lease lease) {
+    return ownerUnheardNanos != null
+        && cluster.getNowNanos() - ownerUnheardNanos < cluster.config().suspicionTimeout().toNanos()
+        && lease.writerId().equals(lease.owner().processId())
+        && getRank(cluster.localPeer(), lease) == Rank.COPY
+        && streamMembers()
+            .noneMatch(peer -> getRank(peer, lease) == Rank.COPY && isOutrankedBy(peer, lease));
   }
 
   static Comparator<Peer> createRankOrder(Lease lease) {
