@@ -65,6 +65,16 @@ At 12,000/s, 10,000 to 11,400 writes/s were confirmed within 1 s.
 each thread runs as often as it gets a CPU. Loops lengthen their interval only on a node with four or more shard threads ([pacing](pacing-at-saturation.md)), and these nodes have one.
 That is the next experiment. A relay in C, which stores nothing, needs 112 to 151 µs for this load.
 
+`bin/benchmark plain-whiteboard --warm-up 42s --duration 10s` checks every answer. On three CPUs no run of either build ended within the 88 s that it was given. On six CPUs, where the generator's lag of 2 to 20 ms at p99 counts in the latencies:
+
+| Build | CPU a write, µs | Confirm p50, ms | Confirm p99, ms |
+|---|---|---|---|
+| `b760fb52`, whose first run did not end in time | 921, 939 | 16, 30 | 75, 191 |
+| `fdd2c1a3` | 834, 858, 855 | 10, 12, 11 | 51, 101, 49 |
+| The same without the batch interval, on other CPUs | 882, 883, 882 | 21, 22, 16 | 123, 189, 75 |
+
+The first run of the last two rows was ended before its exit code; the others exited with 0.
+
 ### `simple` with SQL
 
 `tenure bench-local --rates 20000,max,2500 --in-flight 8192` on all 32 cores, for 6 s after 4 s at each rate, with new seeds. Every confirmation was checked, and no board was read back.
@@ -82,7 +92,7 @@ That is the next experiment. A relay in C, which stores nothing, needs 112 to 15
 | The node copies a page once for a write, instead of once for each range | About 2 copies of 4 KiB instead of 6. Not timed alone. |
 | One immediate for a task instead of two | Within the noise |
 | An upgrade activates its object on the accepting node | No socket forwarded instead of 38%, in one run each. Not timed alone. |
-| Socket messages wait up to 4 ms for a batch on a busy node | None at saturation: 470 to 497 µs, against 484 to 495 without it. A later series with 12 and 24 ms had the same CPU time, and a p99 of 212 to 922 ms. |
+| Socket messages wait up to 4 ms for a batch on a busy node | 3 to 5% of the CPU time on six CPUs, and so it stays. None on three: 470 to 497 µs, against 484 to 495 without it. A later series with 12 and 24 ms had the same CPU time, and a p99 of 212 to 922 ms. |
 
 I had expected the batch interval to halve the cost. It batches only the path behind the worker, while the shard still polls and sends at its own pace.
 
