@@ -206,18 +206,19 @@ class ScriptObjectTest {
   @CsvSource({"loop", "allocate"})
   void quarantinesOnlyTheObjectThatEndsItsWorker(String command) {
     runCommand(command, "increment");
-    LocalNode owner = cluster.findOwner(toId(command));
-    ObjectId neighbour = findObjectAt(owner, command);
-    // A socket keeps the object at its owner.
-    try (ObjectConnection guilty = client.connect(toId(command));
-        ObjectConnection innocent = client.connect(neighbour)) {
+    LocalNode owner;
+    // A socket keeps the object at its owner, which the idle timeout could otherwise change.
+    try (ObjectConnection guilty = client.connect(toId(command))) {
       guilty.query(new byte[0]).join();
-      var response =
-          CompletableFuture.supplyAsync(
-              () -> cluster.sendRequest("POST", toId(command), "/", command));
-      int count = incrementUntil(innocent, response::isDone);
-      assertThat(response.join().body()).contains("\"quarantined\"", "\"refused\"");
-      assertThat(send(innocent, "read").join().getText()).isEqualTo(String.valueOf(count));
+      owner = cluster.findOwner(toId(command));
+      try (ObjectConnection innocent = client.connect(findObjectAt(owner, command))) {
+        var response =
+            CompletableFuture.supplyAsync(
+                () -> cluster.sendRequest("POST", toId(command), "/", command));
+        int count = incrementUntil(innocent, response::isDone);
+        assertThat(response.join().body()).contains("\"quarantined\"", "\"refused\"");
+        assertThat(send(innocent, "read").join().getText()).isEqualTo(String.valueOf(count));
+      }
     }
     assertThat(cluster.getNodes()).allMatch(LocalNode::isRunning);
 
