@@ -167,7 +167,9 @@ public final class Checker {
       Command command,
       UUID processId) {
     Execution parent = resolveMarker(objectId, entries.get(Execution.MARKER_KEY), position);
-    Execution execution = registry.create(parent, command, leases.getNewestLog(processId));
+    // A detached turn can outlive its incarnation, whose log then refuses its writes.
+    IncarnationId logId = leases.getLogAt(processId, world.getDispatchNanos());
+    Execution execution = registry.create(parent, command, logId);
     byte[] headBody = bucket.findBody(HistoryKeys.getHeadKey(ObjectKey.of(objectId)));
     handlerStarts.put(execution, new HandlerStart(position, headBody));
     world.trace("handler", () -> execution + " after " + parent.getId() + " in " + processId);
@@ -275,7 +277,7 @@ public final class Checker {
     invariants.forEach(invariant -> invariant.checkBucketChange(key, previousBody, body));
     if (body != null && key.startsWith(Lease.PREFIX)) {
       Lease lease = Lease.decode(key, body);
-      leases.recordLease(lease);
+      leases.recordLease(lease, world.getNowNanos());
       invariants.forEach(invariant -> invariant.checkLease(lease));
     } else if (body != null && key.startsWith(LossReport.PREFIX)) {
       budget.checkLossReport(key);

@@ -249,9 +249,10 @@ public final class SimulatedProcess implements Scheduler {
   }
 
   private void runTurn(Turn turn) {
+    long dispatchNanos = world.getNowNanos();
     if (!turn.isSlow() && !world.drawChance(root.slowTurnRate)) {
       isTurnOnLoop = true;
-      turn.run();
+      world.runTurn(dispatchNanos, turn::run);
       isTurnOnLoop = false;
       turn.complete();
       return;
@@ -270,7 +271,7 @@ public final class SimulatedProcess implements Scheduler {
     post(
         world.getRandom().nextLong(durationNanos),
         () -> {
-          turn.run();
+          world.runTurn(dispatchNanos, turn::run);
           completeIfLast.run();
         });
     post(durationNanos, completeIfLast);

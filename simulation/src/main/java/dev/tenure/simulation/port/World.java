@@ -22,6 +22,7 @@ public final class World {
   private final @Nullable PrintStream traceOutput;
   private final Map<String, Long> eventCounts = new TreeMap<>();
   private long digest;
+  private @Nullable Long turnDispatchNanos;
 
   public World(long seed, @Nullable PrintStream traceOutput) {
     this.random = new SplittableRandom(seed);
@@ -34,6 +35,21 @@ public final class World {
 
   public SplittableRandom getRandom() {
     return random;
+  }
+
+  /** Returns when the loop released the running turn, or the current time outside a turn. */
+  public long getDispatchNanos() {
+    return turnDispatchNanos == null ? getNowNanos() : turnDispatchNanos;
+  }
+
+  void runTurn(long dispatchNanos, Runnable turn) {
+    Long outerNanos = turnDispatchNanos;
+    turnDispatchNanos = dispatchNanos;
+    try {
+      turn.run();
+    } finally {
+      turnDispatchNanos = outerNanos;
+    }
   }
 
   public long getNowNanos() {
