@@ -201,6 +201,14 @@ describe('on Tenure', () => {
     await expect.poll(() => readCount(origin, name, 'subscribers')).toBe(0);
   });
 
+  test('a source that never waits leaves time for other requests', async () => {
+    const { url } = await createRemoteObject();
+    const recorder = new BodyRecorder(await openResponse(`${url}/empty-chunks`));
+    expect(await (await fetch(`${url}/publish`)).json()).toBe(1);
+    expect(recorder.state).toBe('open');
+    recorder.body.destroy();
+  });
+
   test('a HEAD request cancels the producer', async () => {
     const { name, origin, url } = await createRemoteObject();
     expect((await fetch(`${url}/download`, { method: 'HEAD' })).status).toBe(200);

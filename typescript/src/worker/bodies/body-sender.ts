@@ -20,6 +20,8 @@ const READ_AHEAD_BYTES = 16 << 10;
 /** Smaller chunks that are ready together share a message. */
 const MAX_JOINED_BYTES = 16 << 10;
 const MAX_MESSAGE_BYTES = 256 << 10;
+/** A source that never waits is read in tasks of at most this many chunks, or one message. */
+const MAX_TASK_CHUNK_COUNT = 64;
 
 type Outcome = { readonly kind: 'end' } | { readonly kind: 'failure'; readonly reason: string };
 
@@ -75,8 +77,14 @@ class BodySender implements StreamEnd {
   /** Runs as code of the object, so its input gate admits each step. */
   async #readChunks(): Promise<void> {
     let outcome: Outcome = { kind: 'end' };
+    let [chunkCount, byteCount] = [0, 0];
     try {
       while (!this.#isClosed) {
+        if (chunkCount >= MAX_TASK_CHUNK_COUNT || byteCount >= MAX_MESSAGE_BYTES) {
+          chunkCount = byteCount = 0;
+          await runOutsideObject(() => setImmediate());
+          continue;
+        }
         if (this.#unsentBytes >= Math.max(this.#creditBytes, READ_AHEAD_BYTES)) {
           await new Promise<void>((resolve) => (this.#resumeReading = resolve));
           continue;
@@ -91,6 +99,8 @@ class BodySender implements StreamEnd {
         batch.chunks.push(chunk);
         batch.byteCount += chunk.length;
         this.#unsentBytes += chunk.length;
+        chunkCount++;
+        byteCount += chunk.length;
       }
     } catch (error) {
       const reason = describeError(error).slice(0, MAX_ERROR_LENGTH).toWellFormed();

@@ -67,6 +67,10 @@ export async function serveOperation(request: Request, observer: Observer): Prom
   switch (url.pathname.split('/').at(-1) ?? '') {
     case 'download':
       return new Response(createPattern(count, observer));
+    case 'empty-chunks':
+      return new Response(
+        new ReadableStream({ pull: (output) => output.enqueue(new Uint8Array()) }),
+      );
     case 'fixed': {
       const { readable, writable } = new FixedLengthStream(Number(url.searchParams.get('length')));
       createPattern(count, observer)
