@@ -20,7 +20,8 @@ With it, nine in ten sockets of a lost zone returned to another node than the he
 A client's first socket still follows its own hash, and activates the object there. So the libraries share vectors for what they do with a Route (`clients/conformance/routes.txt`), and not for the order.
 
 Successors are in other zones, because a client cannot know whether a node has failed alone. The price is that one node's objects spread over two thirds of the fleet:
-with nine nodes, the heirs gain 17% each instead of 12%. A lease now waits for two thirds of the successors, where it took half of all members, because a missing heir makes routes wrong.
+with nine nodes, the heirs gain 17% each instead of 12%. An independent test noticed that three nodes in two zones would send all objects of one node to a single other, so the other zones must have more than half of the candidates.
+A lease now waits for two thirds of the successors, where it took half of all members, because a missing heir makes routes wrong.
 
 A Route identifies a node by the hash of its URL, which travels in the load reports. Learning it from `Host` headers would need no configuration, but any client could then misdirect the others.
 A balancer gets two names, because HAProxy falls back to its ring if the named server is down.

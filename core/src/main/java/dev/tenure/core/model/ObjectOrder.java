@@ -37,8 +37,8 @@ public final class ObjectOrder {
 
   /**
    * Returns the {@code members} that take over the objects of {@code owner}. They are in other
-   * zones, and so the same whether it fails alone or with its zone, unless those zones have fewer
-   * than half of the nodes.
+   * zones, and so the same whether it fails alone or with its zone, unless those zones have at most
+   * half of the other nodes.
    */
   public static List<Member> listSuccessors(Peer owner, List<Member> members) {
     List<Member> others = members.stream().filter(member -> !member.isOnDiskOf(owner)).toList();
@@ -46,7 +46,7 @@ public final class ObjectOrder {
         others.stream().filter(member -> !member.peer().zone().equals(owner.zone())).toList();
     UUID diskId = owner.diskId();
     var ownerKey = new ObjectKey(diskId.getMostSignificantBits(), diskId.getLeastSignificantBits());
-    return (2 * inOtherZones.size() >= others.size() ? inOtherZones : others)
+    return (2 * inOtherZones.size() > others.size() ? inOtherZones : others)
         .stream()
             .sorted(
                 Comparator.comparingLong(member -> computeScore(ownerKey, member.peer().diskId())))

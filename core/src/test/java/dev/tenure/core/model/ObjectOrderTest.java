@@ -33,12 +33,14 @@ class ObjectOrderTest {
         .isEqualTo(ObjectOrder.listSuccessors(owner, listOutside(owner.zone(), members)));
   }
 
-  @Test
-  void includesTheOwnZoneIfItHasMostNodes() {
-    List<Member> members = createMembers(6, index -> index < 5 ? "large" : "small");
+  @ParameterizedTest
+  @ValueSource(ints = {3, 6})
+  void includesTheOwnZoneIfItHasMostNodes(int nodeCount) {
+    List<Member> members =
+        createMembers(nodeCount, index -> index < nodeCount - 1 ? "large" : "small");
 
     assertThat(ObjectOrder.listSuccessors(members.getFirst().peer(), members))
-        .containsExactlyInAnyOrderElementsOf(members.subList(1, 6));
+        .containsExactlyInAnyOrderElementsOf(members.subList(1, nodeCount));
   }
 
   @ParameterizedTest
