@@ -50,4 +50,6 @@ The simulation charges no CPU time, so without a fault the bucket's limit sets t
 
 - When a stalled node resumes, all waiting claims start at once. At 180 nodes that caused 79,000 more throttled writes. Creations could pass the `ActivationQueue` as takeovers do.
 - Two kinds of question are still repeated, because their answers can change: those after a denial to a rival creator (R18), and routing hints while the bucket does not answer.
+- A batch is answered once all its shards have answered, so one stalled shard of a peer delays all names, and routing hints too. It used to delay only its own share.
+- An independent test killed a node and both its followers, of six. Nobody could revoke it early, so every creation waited 41 s for its lease to expire. The rule is unchanged; the earlier build was not run.
 - A slow peer gets up to three detours of one question from each node, until its round trip is known.
