@@ -43,6 +43,7 @@ Programs have stored the old strings, so those types keep the scheme `shared`:
 - The first record gives all types `shared` if the bucket has a lease or a head. That covers an upgraded cluster, and an earlier backup or export.
 - A later new type is `distinct`, unless its bundle has protocol 1. Such a bundle is refused for a `distinct` type.
 - A backup has a copy of the record. An export marks its objects with `distinctIds`, and an import or a recovery refuses a type that has the other scheme.
+  An earlier export has no mark, and counts as `shared` only if it has SQL or TypeScript values. Counting every one refused the move of the Yjs example from Java, which has no such ids.
 
 Workers therefore start after the record is read. Starting them earlier would need a guess and a restart, or would fail a module that computes an id's string as it loads.
 

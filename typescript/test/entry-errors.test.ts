@@ -4,7 +4,7 @@ import { serveEntry } from '../src/worker/entry.js';
 import { createInvocationError } from '../src/worker/invocation-error.js';
 
 vi.mock('node:timers', { spy: true });
-const errorSpy = vi.spyOn(console, 'error').mockReturnValue();
+const errorSpy = vi.spyOn(process.stderr, 'write').mockReturnValue(true);
 
 function serveFailingEntry(error: Error) {
   const request = { method: 'GET', url: 'http://entry/', headers: [], body: new Uint8Array() };

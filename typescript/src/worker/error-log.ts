@@ -12,7 +12,9 @@ let errorCount = 0;
 function endInterval(): void {
   const omittedCount = errorCount - MAX_COUNT_PER_INTERVAL;
   if (omittedCount > 0) {
-    console.error(`${omittedCount} further errors within ${INTERVAL_MILLIS} ms were not logged`);
+    writeRecord('error', undefined, [
+      `${omittedCount} further errors within ${INTERVAL_MILLIS} ms were not logged`,
+    ]);
   }
   errorCount = 0;
 }

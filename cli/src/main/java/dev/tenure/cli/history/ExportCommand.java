@@ -18,7 +18,6 @@ import dev.tenure.core.storage.maintenance.ExportedEpochs;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.disk.FileOperations;
-import dev.tenure.node.script.IdScheme;
 import dev.tenure.node.script.TypeRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -195,7 +194,7 @@ public final class ExportCommand implements Callable<Integer> {
                     state,
                     claim.appliedWork(),
                     ExportedEpochs.create(object.history(), state.getPosition()),
-                    types.idSchemes().get(id.type()) == IdScheme.DISTINCT));
+                    types.idSchemes().get(id.type())));
             return state;
           });
     } else if (!claim.appliedWork().isEmpty()) {

@@ -5,6 +5,8 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.maintenance.ExportedEpochs;
 import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.StateView;
+import dev.tenure.node.script.IdScheme;
+import org.jspecify.annotations.Nullable;
 
 /** The content of one line of an export. */
 sealed interface ExportLine {
@@ -16,7 +18,7 @@ sealed interface ExportLine {
       StateView state,
       AppliedWork beforeDeletion,
       ExportedEpochs epochs,
-      boolean hasDistinctIds)
+      @Nullable IdScheme idScheme)
       implements ExportLine {}
 
   record DeletedName(ObjectKey key, long lastEpoch, AppliedWork beforeDeletion)

@@ -14,6 +14,7 @@ import dev.tenure.core.storage.state.HostStateExport;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.OperationBatch;
 import dev.tenure.core.storage.state.StateView;
+import dev.tenure.node.script.IdScheme;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.FormatVersion;
 import java.io.Closeable;
@@ -81,13 +82,13 @@ final class ObjectEncoder implements Closeable {
     int formatVersion =
         object.beforeDeletion().isEmpty() ? FormatVersion.BASELINE : FormatVersion.APPLIED_WORK;
     writeHeader(
-        object.hasDistinctIds() ? FormatVersion.V6 : formatVersion,
+        object.idScheme() != null ? FormatVersion.V6 : formatVersion,
         object.id().type(),
         object.id().name(),
         state.getSchemaVersion(),
         state.getPosition());
-    if (object.hasDistinctIds()) {
-      generator.writeBooleanProperty("distinctIds", true);
+    if (object.idScheme() != null) {
+      generator.writeBooleanProperty("distinctIds", object.idScheme() == IdScheme.DISTINCT);
     }
     generator.writeArrayPropertyStart("entries");
     CopyMarks.getVisibleStorage(state).scanPrefix("").forEachRemaining(this::writeEntry);

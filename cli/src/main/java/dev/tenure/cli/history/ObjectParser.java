@@ -47,6 +47,9 @@ final class ObjectParser {
   /** Leaves room for every later epoch and id within the 18 digits of a position. */
   private static final long MAX_COUNTER = 1L << 53;
 
+  /** The bytes ff 00 4a 53 and a format byte, in Base64. */
+  private static final String SCRIPT_VALUE_HEADER = "/wBKUw";
+
   private static final Set<String> OBJECT_FIELDS =
       Set.of(
           "formatVersion",
@@ -120,14 +123,24 @@ final class ObjectParser {
   }
 
   /**
-   * Returns the scheme that an object states. An export, which has a position, states the other by
-   * omission.
+   * Returns the scheme of the id strings that an object's data may hold. An export from before
+   * format 6 states none, so there it is {@code SHARED} if a script has written the object.
    */
   static Optional<IdScheme> parseIdScheme(JsonNode node) {
     var fields = new JsonFields(node, OBJECT_FIELDS);
-    return fields.has("distinctIds") || fields.has("position")
-        ? Optional.of(fields.getFlag("distinctIds") ? IdScheme.DISTINCT : IdScheme.SHARED)
-        : Optional.empty();
+    if (fields.has("distinctIds")) {
+      return Optional.of(fields.getFlag("distinctIds") ? IdScheme.DISTINCT : IdScheme.SHARED);
+    }
+    boolean isScriptExport =
+        fields.has("position")
+            && node.path("entries").valueStream().anyMatch(ObjectParser::isScriptEntry);
+    return isScriptExport ? Optional.of(IdScheme.SHARED) : Optional.empty();
+  }
+
+  /** Whether it is a page of a SQL database, or a value of TypeScript other than plain bytes. */
+  private static boolean isScriptEntry(JsonNode entry) {
+    return entry.path("key").asString("").startsWith("\0")
+        || entry.path("base64").asString("").startsWith(SCRIPT_VALUE_HEADER);
   }
 
   private static ObjectImporter.DeletedName parseDeletedName(JsonFields fields, JsonNode node) {

@@ -219,6 +219,6 @@ class ObjectFileTest {
   }
 
   static ExportLine createLine(ObjectId id, ObjectState state) {
-    return new ExportLine.LiveObject(id, state, AppliedWork.NONE, ExportedEpochs.NONE, false);
+    return new ExportLine.LiveObject(id, state, AppliedWork.NONE, ExportedEpochs.NONE, null);
   }
 }
