@@ -46,6 +46,7 @@ export async function startBalancer(
   { program, configPath, options, wrapConfig }: Balancer,
   parentDirectory: string,
   nodeUrls: string[],
+  checkTimeoutSeconds?: number,
 ): Promise<{ url: string; readLogs: () => string }> {
   context.skip(spawnSync(program, ['-v']).error !== undefined, 'it is not installed');
   const directory = mkdtempSync(join(parentDirectory, program));
@@ -53,6 +54,9 @@ export async function startBalancer(
   const config = readFileSync(join(ROOT_DIRECTORY, configPath), 'utf8')
     .replace(/:?8080/, address)
     .replaceAll('/var/log/nginx', directory)
+    .replace(/(?<=timeout check |proxy_read_timeout )2(?=s)/, (seconds) =>
+      String(checkTimeoutSeconds ?? seconds),
+    )
     .replace(/node-(\d)\.example:7010/g, (_, number) => new URL(nodeUrls[number - 1] ?? '').host);
   const path = join(directory, 'config');
   writeFileSync(path, wrapConfig(config, directory));

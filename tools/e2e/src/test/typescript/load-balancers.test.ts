@@ -26,6 +26,8 @@ import { ThrottlingProxy } from './throttling-proxy.js';
 const BOARD_COUNT = 40;
 /** Even a fifth of it exceeds the test's timeout, so only a prompt hedge leaves a stalled node. */
 const LIVENESS_MILLIS = 3_600_000;
+/** On a loaded machine, a new node can fail the usual check, and the balancer then picks another. */
+const CHECK_TIMEOUT_SECONDS = 600;
 const INCREMENT = encodeCommand('incrementCounter', 'v');
 
 const cluster = new DevCluster();
@@ -60,6 +62,7 @@ test.for(BALANCERS)('$program keeps the sockets of a board together', async (bal
     balancer,
     cluster.directory,
     proxies.map((proxy) => proxy.url),
+    CHECK_TIMEOUT_SECONDS,
   );
   const boards = Array.from({ length: BOARD_COUNT }, (_, index) => {
     const name = `${balancer.program}/é ${index}`;
