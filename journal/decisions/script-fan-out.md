@@ -35,7 +35,11 @@ instead of five and the list of sockets was cached. I had expected the node's pa
 
 `random-sockets.test.ts` compares what each socket receives with `workerd`. It found one difference: `workerd` sends an unpaired surrogate as invalid UTF-8, on which clients close.
 
+An independent test on real processes compared each socket's messages with its room's SQL log, with loops, rollbacks, joins, ephemeral prefixes and a move to a spare worker. It found no loss,
+reordering or early output on 1,630 sockets under worker kills and deploys, 986 under a pause and a crash with a wiped disk, and 592 beside a node and a bundle of `b760fb52`.
+
 ## Left to do
 
+- While a node of peer protocol 4 holds one of an object's sockets, its ephemeral messages are dropped.
 - A loop over a tag, or one that omits two sockets, is still a list of ids.
 - Many clients that each get a large state from SQL are limited by the application's query in one worker. That load was not measured again.

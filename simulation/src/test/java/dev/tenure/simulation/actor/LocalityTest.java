@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.api.DurableObject;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
+import dev.tenure.api.Principal;
+import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ServerFrame;
@@ -13,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,6 +37,21 @@ class LocalityTest {
     connectSockets(60, index -> index % 3);
 
     assertThat(countLocalObjects()).isEqualTo(60);
+  }
+
+  @Test
+  void activatesAnObjectAtTheNodeOfAStubsUpgrade() {
+    SimulatedNode gateway = objects.fleet.getNodes().getFirst();
+    List<ObjectId> ids = IntStream.range(0, 20).mapToObj(LocalityTest::getId).toList();
+    List<Map.Entry<String, String>> headers = List.of(Map.entry("upgrade", "WebSocket"));
+    var upgrade =
+        new Invocation.Http(
+            Principal.ANONYMOUS, "GET", "/", "", headers, ObjectFleet.toBytes("get"), null, null);
+
+    ids.forEach(id -> gateway.submitRequest(id, upgrade, _ -> {}));
+    objects.runFor(Duration.ofSeconds(2));
+
+    assertThat(ids).allMatch(id -> objects.findResidentOwner(id).equals(Optional.of(gateway)));
   }
 
   @Test
