@@ -1,20 +1,23 @@
 package dev.tenure.cli.admin;
 
 import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.cli.common.Output;
 import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.lease.Liveness;
 import dev.tenure.core.cluster.startup.FormatProposal;
 import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.port.Bucket;
 import dev.tenure.node.admin.BucketStatus;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.s3.BucketOptions;
 import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.SupportedVersions;
 import java.util.List;
-import java.util.Set;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -60,7 +63,7 @@ public final class EnableFormatCommand implements Callable<Integer> {
   }
 
   private void checkVersion(int enabledVersion) {
-    if (version < enabledVersion) {
+    if (version < enabledVersion && version >= FormatVersion.MIN_ENABLED) {
       throw new OperatorException(
           "cannot enable format %d: format %d is enabled, and its data may be stored already"
               .formatted(version, enabledVersion));
@@ -74,19 +77,19 @@ public final class EnableFormatCommand implements Callable<Integer> {
 
   /**
    * A node that is down is an obstacle, because it may return with any release. That does not hold
-   * if the enabled format {@code isOutdated}: this release starts no node on it, so a stopped
-   * cluster has no other way forward.
+   * if the enabled format {@code isOutdated}: this release starts no node on it, so this command
+   * revokes the leases of a stopped cluster.
    */
   private void enableFormat(BucketSession session, boolean isOutdated) {
     BucketStatus status = session.probeBucketStatus(_ -> true);
-    Set<IncarnationId> ignored =
-        status.liveness().keySet().stream()
-            .filter(
-                incarnation -> isOutdated && status.liveness().get(incarnation) == Liveness.DOWN)
-            .collect(Collectors.toSet());
+    if (isOutdated) {
+      status.leases().stream()
+          .filter(lease -> status.liveness().get(lease.incarnation()) == Liveness.DOWN)
+          .forEach(lease -> revokeLease(session, lease.incarnation()));
+    }
     BucketClient client = session.getBucketClient();
     List<String> memberObstacles =
-        session.await(callback -> FormatProposal.findObstacles(client, version, ignored, callback));
+        session.await(callback -> FormatProposal.findObstacles(client, version, callback));
     checkObstacles(
         Stream.of(
                 status.errors().stream(),
@@ -104,7 +107,18 @@ public final class EnableFormatCommand implements Callable<Integer> {
         session.await(
             callback ->
                 FormatProposal.enableFormat(
-                    client, session.getStore().getRandom(), version, ignored, callback)));
+                    client, session.getStore().getRandom(), version, callback)));
+  }
+
+  /** The node may only be paused. It then needs a new incarnation, which checks the format. */
+  private static void revokeLease(BucketSession session, IncarnationId incarnation) {
+    String key = Lease.getKey(incarnation);
+    Optional<Bucket.Found> found = session.readKey(key);
+    UUID writerId = CommandEnvironment.getCurrent().createUuid();
+    // A lease that was renewed meanwhile stays active, and is an obstacle.
+    Lease.decodeIfActive(incarnation, found)
+        .map(lease -> lease.transitionTo(Lease.State.REVOKED, writerId, null).encode())
+        .ifPresent(body -> session.writeKey(key, found.orElseThrow().etag(), body));
   }
 
   private void checkObstacles(List<String> obstacles) {

@@ -178,6 +178,12 @@ class LivenessCommandsTest extends EmulatedBucketTest {
     storeFormat4();
 
     assertThat(run("enable-format", "5").output()).contains("5 is enabled");
+
+    try (var session = openSession("test")) {
+      assertThat(Lease.decode(incarnation, session.readKey(Lease.getKey(incarnation))).state())
+          .as("the lease of a node that may only be paused")
+          .isEqualTo(Lease.State.REVOKED);
+    }
   }
 
   @Test

@@ -7,14 +7,12 @@ import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.membership.MemberVersions;
 import dev.tenure.core.model.Countdown;
-import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.RandomIds;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.wire.MalformedDataException;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -39,14 +37,11 @@ public final class FormatProposal {
   /**
    * Enables {@code formatVersion} if every member supports it. It reports the obstacles, or none
    * once the format is enabled. Concurrent callers share one proposal.
-   *
-   * @param ignored incarnations that are no obstacle
    */
   public static void enableFormat(
       BucketClient bucket,
       RandomGenerator random,
       int formatVersion,
-      Set<IncarnationId> ignored,
       Consumer<List<String>> callback) {
     bucket.get(
         ClusterIdentity.KEY,
@@ -70,7 +65,6 @@ public final class FormatProposal {
           findObstacles(
               bucket,
               formatVersion,
-              ignored,
               obstacles -> {
                 if (obstacles.isEmpty()) {
                   new ConditionalWriter(bucket)
@@ -78,7 +72,7 @@ public final class FormatProposal {
                           ClusterIdentity.KEY,
                           found.orElseThrow().etag(),
                           nextBody,
-                          _ -> enableFormat(bucket, random, formatVersion, ignored, callback));
+                          _ -> enableFormat(bucket, random, formatVersion, callback));
                 } else {
                   callback.accept(obstacles);
                 }
@@ -91,10 +85,7 @@ public final class FormatProposal {
    * lease is revoked. Such an incarnation never serves again.
    */
   public static void findObstacles(
-      BucketClient bucket,
-      int formatVersion,
-      Set<IncarnationId> ignored,
-      Consumer<List<String>> callback) {
+      BucketClient bucket, int formatVersion, Consumer<List<String>> callback) {
     var obstacles = new TreeSet<String>();
     MemberVersions.readAll(
         bucket,
@@ -103,7 +94,6 @@ public final class FormatProposal {
                 members.stream()
                     .filter(entry -> !entry.supportsFormat(formatVersion))
                     .map(MemberVersions::member)
-                    .filter(member -> !ignored.contains(member.incarnation()))
                     .toList(),
                 (member, onRead) ->
                     bucket.get(
@@ -112,7 +102,7 @@ public final class FormatProposal {
                           if (!isRevoked(member, found)) {
                             obstacles.add(
                                 member.peer().name()
-                                    + " does not support it, so stop that node, or restart it with this release and without --max-format");
+                                    + " does not support it, so stop that node, and later start it with this release and without --max-format");
                           }
                           onRead.run();
                         }),

@@ -74,8 +74,7 @@ final class UpgradeGate {
     if (nowNanos - lastLogNanos >= LOG_INTERVAL_NANOS) {
       lastLogNanos = nowNanos;
       LOGGER.warn(
-          "nodes of an incompatible release hold leases; this node joins after all of them have shut"
-              + " down, or their leases have expired: localPeerProtocols={}, nodes={}",
+          "nodes of an incompatible release hold leases; this node joins after all of them have shut down, or their leases have expired. If they run the previous release, the bucket lacks their keys in permits/, so restart them: localPeerProtocols={}, nodes={}",
           SupportedVersions.LOCAL.formatPeerProtocols(),
           activeLeases.stream().map(lease -> lease.owner().toString()).sorted().toList());
     }
