@@ -34,6 +34,8 @@ header pairs until the program asks for more. `streams.test.ts` compares 25 case
 ## Wrong guesses
 
 - The wait for the output gate seemed sufficient, because the input gate keeps the sender out of other code's transactions. It lets the sender in after 250 ms if the transaction awaits its own `write()`, and the gate does not wait for uncommitted writes. The sender now also waits for such a transaction.
+- The rule for a client's FIN did not apply with TLS, where the gateway holds back the `close_notify` and the FIN until the response has ended. A silent stream stayed open after its client had left.
+- A sender read its whole credit in one task, which held up its worker for a source of small chunks. It now yields after 64 chunks or 256 KiB; the rates below are from before that.
 - Deciding by the size of the undecoded input whether a chunked body is over 4 MiB counts its framing, and would have refused one of exactly 4 MiB.
 
 ## Measurements

@@ -8,6 +8,7 @@ import { setTimeout } from 'node:timers/promises';
 import { createBrotliDecompress, createGunzip } from 'node:zlib';
 import { afterAll, beforeAll, describe, expect, test, vi } from 'vitest';
 import { DevCluster } from '../../tools/e2e/src/test/typescript/dev-cluster.js';
+import { BALANCERS, startBalancer } from '../../tools/e2e/src/test/typescript/load-balancer.js';
 import {
   BodyRecorder,
   checkPattern,
@@ -195,6 +196,37 @@ describe('on Tenure', () => {
     }
   });
 
+  test.each(['entry', 'wrapped'])('%s: an outbound fetch streams both bodies', async (route) => {
+    const [origin = '', name] = [cluster.urls[0], randomUUID()];
+    const url = `${origin}/${route}/${randomUUID()}/proxy?target=${origin}/wrapped/${name}`;
+    expect(await checkPattern(await postPattern(`${url}/echo`, LARGE_BYTES))).toBe(LARGE_BYTES);
+    const headers = { 'content-length': LARGE_BYTES };
+    expect(await json(await postPattern(`${url}/length`, LARGE_BYTES, headers))).toBe(LARGE_BYTES);
+
+    const request = startRequest(`${url}/upload`, 'POST');
+    [...generatePattern(1000)].forEach((chunk) => request.write(chunk));
+    await expect.poll(() => readCount(origin, name, 'receivedBytes')).toBe(1000);
+    request.destroy();
+    await expect.poll(() => readCount(origin, name, 'failedUploads')).toBe(1);
+  });
+
+  test.for(BALANCERS)(
+    '$program neither buffers nor completes a body',
+    async (balancer, context) => {
+      const origin = (await startBalancer(context, balancer, cluster.directory, cluster.urls)).url;
+      const name = randomUUID();
+      const url = `${origin}/wrapped/${name}`;
+      const upload = startRequest(`${url}/upload`, 'POST');
+      [...generatePattern(LARGE_BYTES)].forEach((chunk) => upload.write(chunk));
+      await expect.poll(() => readCount(origin, name, 'receivedBytes')).toBe(LARGE_BYTES);
+      expect(await json(await receiveHead(upload.end()))).toBe(LARGE_BYTES);
+
+      const recorder = await subscribe(url);
+      await fetch(`${url}/reset`);
+      await expect.poll(() => recorder.state).toBe('incomplete');
+    },
+  );
+
   test('a silent stream is cancelled when its client closes the connection', async () => {
     const { name, origin, url } = await createRemoteObject();
     (await subscribe(url)).body.destroy();
@@ -213,6 +245,9 @@ describe('on Tenure', () => {
     const { name, origin, url } = await createRemoteObject();
     expect((await fetch(`${url}/download`, { method: 'HEAD' })).status).toBe(200);
     await expect.poll(() => readCount(origin, name, 'cancellations')).toBe(1);
+    const throughStub = await fetch(`${origin}/wrapped/${name}/download`, { method: 'HEAD' });
+    expect(throughStub.status).toBe(200);
+    await expect.poll(() => readCount(origin, name, 'cancellations')).toBe(2);
   });
 
   test('a refusal needs no body, and no 100 Continue precedes it', async () => {

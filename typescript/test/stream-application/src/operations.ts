@@ -88,6 +88,8 @@ export async function serveOperation(request: Request, observer: Observer): Prom
     case 'length':
       await request.arrayBuffer();
       return new Response(request.headers.get('content-length'));
+    case 'proxy':
+      return fetch(url.searchParams.get('target') ?? '', request);
     case 'whole':
       return Response.json((await request.arrayBuffer()).byteLength);
     case 'echo':

@@ -253,6 +253,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     }
   }
 
+  /** Whether the client has ended its input with TLS, which shows only after the response. */
+  boolean isInputEndDelayed() {
+    return closeNotifyDelay != null && closeNotifyDelay.isShutdownHeld();
+  }
+
   boolean hasUndecodedInput() {
     return !input.isEmpty();
   }

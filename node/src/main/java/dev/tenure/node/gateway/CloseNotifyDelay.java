@@ -57,6 +57,11 @@ final class CloseNotifyDelay extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** Whether the client has ended its input behind what is held. */
+  boolean isShutdownHeld() {
+    return isShutdownHeld;
+  }
+
   /** Call it when a response has ended. It defers, because the engine may be the caller. */
   void resumeInput() {
     if (heldInput != null) {

@@ -514,7 +514,8 @@ final class HttpHandler implements ClientConnection.Protocol {
     }
     if (download != null) {
       silentStreamMillis = download.addIdleTime(elapsedMillis);
-      if (isShuttingDown && silentStreamMillis > SILENT_STREAM_MILLIS) {
+      if ((isShuttingDown || connection.isInputEndDelayed())
+          && silentStreamMillis > SILENT_STREAM_MILLIS) {
         connection.close();
       }
     }

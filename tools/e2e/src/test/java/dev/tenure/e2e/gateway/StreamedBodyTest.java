@@ -12,9 +12,13 @@ import dev.tenure.api.ResponseStream;
 import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
+import dev.tenure.harness.cluster.LoopbackCertificate;
+import dev.tenure.harness.cluster.Polling;
 import dev.tenure.wire.Limits;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -23,9 +27,11 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import javax.net.SocketFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -70,6 +76,26 @@ final class StreamedBodyTest {
     }
   }
 
+  /** Opens a silent stream for a GET, and tells any other request whether that is still open. */
+  @ObjectType("silent")
+  public static final class SilentStream implements DurableObject {
+    private final ObjectContext context;
+    private ResponseStream stream;
+
+    public SilentStream(ObjectContext context) {
+      this.context = context;
+    }
+
+    @Override
+    public Response onRequest(Request request) {
+      if (request.method().equals("GET")) {
+        stream = context.streamResponse();
+        return Response.bytes(200, new byte[0]);
+      }
+      return Response.text(200, stream.isOpen() ? "open" : "closed");
+    }
+  }
+
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws IOException {
     cluster =
@@ -93,6 +119,43 @@ final class StreamedBodyTest {
 
   private static BodyPublisher publishChunked(byte[] content) {
     return BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(content));
+  }
+
+  @Test
+  void cancelsASilentStreamAfterItsClientsCloseNotify(@TempDir Path directory) throws Exception {
+    LoopbackCertificate certificate = LoopbackCertificate.generateFiles(directory);
+    SocketFactory sockets = RawConnection.createTrustingContext(certificate).getSocketFactory();
+    ClusterOptions options =
+        new ClusterOptions(directory)
+            .setNodeCount(1)
+            .setCertificate(certificate)
+            .setApplicationJar(EchoApplication.writeJar(directory, SilentStream.class));
+    try (LocalCluster secure = LocalCluster.start(options)) {
+      URI url = secure.getNodes().getFirst().getUrl();
+      Socket socket = sockets.createSocket(url.getHost(), url.getPort());
+      try (var subscriber = new RawConnection(socket);
+          var observer = new RawConnection(sockets.createSocket(url.getHost(), url.getPort()))) {
+        subscriber.writeRequest("GET /objects/silent/a", "");
+        assertThat(subscriber.readReplyHead().status()).isEqualTo(200);
+        assertThat(readStreamState(observer)).isEqualTo("open");
+
+        socket.shutdownOutput();
+
+        Polling.waitUntil(
+            "the stream is closed",
+            Duration.ofSeconds(60),
+            () -> readStreamState(observer).equals("closed"));
+      }
+    }
+  }
+
+  private static String readStreamState(RawConnection observer) {
+    try {
+      observer.writeRequest("POST /objects/silent/a", "");
+      return observer.readReply().body();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Test
