@@ -92,7 +92,8 @@ public final class ObjectCommands<R extends ResidentObject> {
     if (router.isExpired(deadlineNanos)) {
       callback.accept(createUnknown(id));
     } else if (command instanceof ObjectCommand.Delete) {
-      deletions.deleteByForce(id, status, deadlineNanos, callback);
+      deletions.deleteByForce(
+          id, status, deadlineNanos, result -> finishDeletion(id, result, callback));
     } else if (head.isLive() && command instanceof ObjectCommand.Restore restore) {
       new SchemaRollback(
               host,
@@ -108,6 +109,8 @@ public final class ObjectCommands<R extends ResidentObject> {
                           last.<Result>map(ObjectCommand.Done::new)
                               .orElseGet(() -> createUnknown(id)))))
           .start(() -> router.route(id, 1, command, deadlineNanos, callback));
+    } else if (head.isLive() && command instanceof ObjectCommand.RequestDeletion) {
+      router.route(id, 1, command, deadlineNanos, result -> finishDeletion(id, result, callback));
     } else if (head.isLive() || status instanceof HeadStatus.Damaged) {
       router.route(id, 1, command, deadlineNanos, callback);
     } else if (head.isTombstone() && command instanceof ObjectCommand.RequestDeletion) {
@@ -115,6 +118,24 @@ public final class ObjectCommands<R extends ResidentObject> {
     } else {
       callback.accept(CommandResults.createNotFound(id));
     }
+  }
+
+  /** An earlier deletion may have stored its tombstone while this one was being routed. */
+  private void finishDeletion(ObjectId id, Result result, Consumer<Result> callback) {
+    if (!(result instanceof ObjectCommand.Failed failed
+        && failed.error().hasCode(ErrorCode.NOT_FOUND))) {
+      callback.accept(result);
+      return;
+    }
+    Consumer<HeadStatus> onStatus =
+        status -> {
+          if (status.stored().head().isTombstone()) {
+            deletions.eraseRemains(id, status.stored(), callback);
+          } else {
+            callback.accept(result);
+          }
+        };
+    new HeadCheck(host.urgentStore(), ObjectKey.of(id)).classifyHead(withValue(callback, onStatus));
   }
 
   private void runCommand(
