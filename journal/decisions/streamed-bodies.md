@@ -62,7 +62,7 @@ including compilation. Old and new ran alternately; the new runs shared the mach
 |---|---|---|---|---|
 | Before streams, `c6909e22` | 3,252, 3,622, 3,826 | 1,767, 1,537, 1,485 | 858, 802, 787 | 8.5, 9.6, 10.2 |
 | With streams | 5,430, 6,086, 6,200 | 994, 895, 880 | 268, 249, 262 | 7.5, 6.6, 6.4 |
-| Also pacing the entry's requests, `c3298fb9`; removed | 5,536, 6,328, 6,248 | 940, 860, 859 | 262, 255, 256 | 8.2, 7.5, 6.8 |
+| Also pacing the entry's requests, `c3298fb9`; removed in `1a4f418b` | 5,536, 6,328, 6,248 | 940, 860, 859 | 262, 255, 256 | 8.2, 7.5, 6.8 |
 
 Letting an entry's requests wait up to 4 ms for each other on a busy node saved 2 to 5% of the CPU, and cost 0.4 to 0.9 ms in every run with 16 connections.
 The goal of 400 µs is not reached. The nodes take about 600 µs, spread over the shards, the HTTP threads, the log and the workers' I/O threads. A request still has six
