@@ -230,3 +230,4 @@ a later entry can supersede it. The [manual](../README.md#documentation) describ
 - [Review of the tests and promises that changed after 0.3.0](decisions/review-of-changed-tests.md)
 - [Restoring relaxed tests, and bounding expected failures](decisions/restored-tests.md)
 - [What the fixes after 0.3.0 cost](decisions/cost-of-the-fixes.md)
+- [The way to 0.4.0: checks, and open work](decisions/way-to-0.4.0.md)
