@@ -43,3 +43,6 @@ Two changes of checks had an independent review:
 - `MassRestartScenarioTest.startsFewRecoveriesOfALogThatWaitsForItsDisks` exceeded its bound with 3 of 70 seeds on `b760fb52`, and 5 of 70 afterwards, because up to three logs can lose their quorum.
   It now selects a fleet in which one does, and keeps its bound. The review saw it fail without the spread of the standbys.
 - The checker took a detached turn of a fenced incarnation for a handler of the process's next one, and so reported a missing permit. It now uses the time at which the turn was released. The review only read that change.
+
+The independent test of each area was asked to check that area's changed tests, and none reported a weaker one. Nobody reviewed the later changes to `CallFailureTest`, `DamagedLastSegmentTest`, `entry-errors.test.ts`,
+`load-balancers.test.ts` and `ScriptObjectTest`. `MoveStallTest`'s bound of 250 ms is still an expected failure. [Restoring relaxed tests](restored-tests.md) has the rest.
