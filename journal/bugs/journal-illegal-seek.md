@@ -7,6 +7,6 @@
   descheduled in native code can read the object's old address, which usually gives 0. With a delay injected into `pwrite0`, real nodes logged the same line in 3 of 3 runs.
   With a writable `/dev/null` as standard input, as containers have it, a journal write of 2 MB succeeded on descriptor 0. That the original failure had this cause is an inference; without the delay it has not recurred.
 - **Fix.** `bin/tenure` passes `-XX:-UseFastJNIAccessors` to every command, and a node refuses ZGC without it. The test clusters had G1, which hides the bug, and now get the launcher's collector.
-- **Noticing a misdirected write.** A node reopens its standard input read-only, so the likeliest such write fails. Two general checks were rejected without a measurement.
+- **Noticing a misdirected write.** A node reopens a standard input of `/dev/null` read-only, so the likeliest such write fails. Two general checks were rejected without a measurement.
   Reading a block back adds a round trip to the device to each commit. Writing at the file's position and then checking that position costs little, but `write`, unlike `pwrite`, succeeds on a socket, so a wrong descriptor would leak the journal to a client.
 - **Test.** `SafeDefaultsTest` checks the option, the refusal and descriptor 0. Showing the JVM's bug takes a native library, and is not part of the tests.

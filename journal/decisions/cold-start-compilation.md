@@ -42,6 +42,11 @@ The last row may be worse, and its ranges overlap. Its p99 was 0.6 to 1.6 s befo
 - **G1** gained 2 s there, and doubled the steady p99. **The AOT cache** gained at most 1 s, and the JVM refuses it with ZGC.
 - **Slower hedges for any unanswered socket.** The libraries delay hedges only after three failed rounds, because a silent node looks like a queued handshake, and a zone's loss would pay 5 s for it.
 
+## What an independent test found
+
+Three rounds of refusals can pass in 0.4 s. If the next node is silent, the client then hedges after 5 s instead of 1.5 s. Counting the outage's duration instead of its rounds should fix that, and has not been tried.
+If the directive's temporary file cannot be written, C2 threads that start later keep their priority.
+
 ## What stands in the way
 
 The node's one CPU is busy throughout. The first writes are confirmed after about 14 s, and C1 and C2 take 5 of the first 20 CPU seconds. The restart of the full fleet has not been repeated with these changes.

@@ -19,7 +19,8 @@ import software.amazon.awssdk.protocols.query.unmarshall.XmlElement;
  */
 record KeyVersions(S3Client client, String key, Attempt attempt) {
   /** The codes of a 400 for a locked version, and of stores that do not know the parameters. */
-  private static final List<String> REFUSAL_CODES = List.of("InvalidRequest:", "InvalidArgument:");
+  private static final List<String> REFUSAL_CODES =
+      List.of("InvalidRequest:", "InvalidArgument:", "NotImplemented:");
 
   /** A write reuses this id while versioning is suspended, so it may become the latest version. */
   static final String NULL_VERSION_ID = "null";
@@ -72,7 +73,7 @@ record KeyVersions(S3Client client, String key, Attempt attempt) {
     return switch (failure.status()) {
       case 400 -> REFUSAL_CODES.stream().anyMatch(failure.reason()::startsWith);
       case 405, 501 -> true;
-      default -> failure.isAccessDenied();
+      default -> failure.isAccessDenied() || failure.reason().startsWith("Forbidden:");
     };
   }
 

@@ -26,7 +26,13 @@ class KeyVersionsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"400, InvalidRequest", "403, AccessDenied", "501, NotImplemented"})
+  @CsvSource({
+    "400, InvalidRequest",
+    "400, NotImplemented",
+    "403, AccessDenied",
+    "403, Forbidden",
+    "501, NotImplemented"
+  })
   void reportsKeptVersionsAfterARefusal(int status, String code) throws IOException {
     assertThat(deleteKey(status, code)).isEqualTo(new Bucket.Deleted(true));
   }

@@ -144,10 +144,10 @@ class SafeDefaultsTest {
         .containsPattern("UseFastJNIAccessors += false");
   }
 
-  /** The harness gives the node a pipe, where a container gives it a writable /dev/null. */
   @Test
   @EnabledOnOs(OS.LINUX)
   void opensStandardInputReadOnly() throws IOException {
+    options.addNodeCommandPrefix("sh", "-c", "exec \"$@\" 0<>/dev/null", "sh");
     cluster.startStoppedNodes();
     Path descriptor = Path.of("/proc", Long.toString(node.getPid()), "fd", "0");
 
